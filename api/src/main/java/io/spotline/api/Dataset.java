@@ -1,0 +1,74 @@
+package io.spotline.api;
+
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * An immutable, partitioned sequence of records. Methods add operators to the job's graph; nothing
+ * runs until the job is submitted, and only operators that lead to an output run at all.
+ */
+public interface Dataset<T> {
+    /** Names the operator that produces this dataset in progress reports and errors. */
+    Dataset<T> named(String name);
+
+    <R> Dataset<R> map(Class<R> resultType, Function<? super T, ? extends R> function);
+
+    Dataset<T> filter(Predicate<? super T> predicate);
+
+    <R> Dataset<R> flatMap(Class<R> resultType, FlatMapFunction<T, R> function);
+
+    /**
+     * Passes each partition through its own processor, which may hold state.
+     *
+     * @param createProcessor receives the partition index
+     */
+    <R> Dataset<R> mapPartitions(
+            Class<R> resultType, IntFunction<PartitionProcessor<T, R>> createProcessor);
+
+    /** Maps each record together with its zero-based index in the whole dataset. */
+    <R> Dataset<R> mapWithIndex(
+            Class<R> resultType, BiFunction<Long, ? super T, ? extends R> function);
+
+    /** Transforms each record with random access to {@code table}, which every worker loads. */
+    <K, V, R> Dataset<R> flatMapWithLookup(
+            KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function);
+
+    /** Keeps each record with probability {@code fraction}; equal seeds keep the same records. */
+    Dataset<T> sample(double fraction, long seed);
+
+    <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey);
+
+    /** Equivalent to {@code keyBy(Long.class, getKey)}, without boxing. */
+    KeyedDataset<Long, T> keyByLong(ToLongFunction<? super T> getKey);
+
+    /** Keeps one of each set of records with equal content. */
+    Dataset<T> distinct();
+
+    /** Returns the records of this dataset followed by those of {@code other}. */
+    Dataset<T> union(Dataset<T> other);
+
+    /** Spreads the records evenly over a number of partitions that suits their total size. */
+    Dataset<T> repartition();
+
+    /**
+     * Sorts the whole dataset; records with equal keys keep their order. Numbers compare by value,
+     * strings by UTF-8 bytes, byte arrays as unsigned bytes and records by component, with null
+     * first. See {@link Descending}.
+     */
+    <K> Dataset<T> sortBy(Class<K> keyType, Function<? super T, ? extends K> getKey);
+
+    /** Equivalent to {@code sortBy(Long.class, getKey)}, without boxing. */
+    Dataset<T> sortByLong(ToLongFunction<? super T> getKey);
+
+    /** Writes one line per record to {@code <job output>/<outputName>/part-*}. */
+    void writeText(String outputName, Function<? super T, String> formatLine);
+
+    /**
+     * Writes one tab-separated line per record to {@code <job output>/<outputName>/part-*}: one
+     * column per component, {@code .} for null, and no header.
+     */
+    void writeTsv(String outputName);
+}

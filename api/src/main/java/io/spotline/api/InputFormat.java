@@ -1,0 +1,18 @@
+package io.spotline.api;
+
+import java.io.IOException;
+
+/** Parses the files of a source. Implementations are stateless. */
+public interface InputFormat<T> {
+    Class<T> getRecordType();
+
+    /** Returns whether {@link #readRecords} can start in the middle of a file. */
+    boolean isSplittable();
+
+    /**
+     * Emits each record that belongs to {@code split}, in file order.
+     *
+     * @throws MalformedRecordException if the content violates the format
+     */
+    void readRecords(FileSplit split, Emitter<T> output) throws IOException;
+}

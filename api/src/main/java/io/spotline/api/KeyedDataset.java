@@ -1,0 +1,69 @@
+package io.spotline.api;
+
+import java.util.Comparator;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+
+/**
+ * A dataset with a key function. Operators that use the same instance share one shuffle.
+ *
+ * <p>The values of a key are in dataset order unless {@link #orderValuesBy} sets another. An {@code
+ * Iterable} of values may exceed memory, can be iterated repeatedly, and is valid only during the
+ * call that receives it.
+ */
+public interface KeyedDataset<K, T> {
+    /**
+     * Marks this dataset as small enough for every worker to load. As the {@code other} side of
+     * {@link #join}, {@link #leftJoin} or {@link #antiJoin}, it avoids the shuffle of both sides.
+     */
+    KeyedDataset<K, T> broadcast();
+
+    /** Orders the values of each key as {@link Dataset#sortBy} would. */
+    <O> KeyedDataset<K, T> orderValuesBy(
+            Class<O> orderType, Function<? super T, ? extends O> getOrder);
+
+    /** Returns the records, read from the shuffle that the keyed operators of this instance use. */
+    Dataset<T> getValues();
+
+    /** Emits one result for each pair of records with equal keys. */
+    <U, R> Dataset<R> join(
+            KeyedDataset<K, U> other,
+            Class<R> resultType,
+            BiFunction<? super T, ? super U, ? extends R> function);
+
+    /** Like {@link #join}; a record without a match is passed once, with null. */
+    <U, R> Dataset<R> leftJoin(
+            KeyedDataset<K, U> other, Class<R> resultType, LeftJoinFunction<T, U, R> function);
+
+    /** Keeps the records whose key does not occur in {@code other}. */
+    <U> Dataset<T> antiJoin(KeyedDataset<K, U> other);
+
+    /** Calls {@code function} once for each key that occurs on either side. */
+    <U, R> Dataset<R> coGroup(
+            KeyedDataset<K, U> other, Class<R> resultType, CoGroupFunction<K, T, U, R> function);
+
+    /** Calls {@code function} once for each key. */
+    <R> Dataset<R> groupByKey(Class<R> resultType, GroupFunction<K, T, R> function);
+
+    /** Keeps the first {@code count} values of each key by {@code order}; ties keep value order. */
+    Dataset<T> topByKey(int count, Comparator<? super T> order);
+
+    /** Merges the values of each key with an associative function, partly before the shuffle. */
+    Dataset<T> reduceByKey(BinaryOperator<T> merge);
+
+    /**
+     * Maps each value to an accumulator, merges the accumulators of each key with an associative
+     * function, partly before the shuffle, and emits one result per key.
+     */
+    <A, R> Dataset<R> aggregateByKey(
+            Class<A> accumulatorType,
+            Function<? super T, ? extends A> createAccumulator,
+            BinaryOperator<A> merge,
+            Class<R> resultType,
+            BiFunction<? super K, ? super A, ? extends R> createResult);
+
+    /** Emits one result per key from the key and its number of values. */
+    <R> Dataset<R> countByKey(
+            Class<R> resultType, BiFunction<? super K, Long, ? extends R> createResult);
+}

@@ -1,0 +1,40 @@
+package io.spotline.api;
+
+import java.util.function.Function;
+
+/**
+ * The arguments and sources of a job.
+ *
+ * <p>A {@code glob} is an {@code s3://} URI, a {@code file://} URI or a path, in which {@code *},
+ * {@code ?}, {@code **}, {@code [a-z]} and <code>{a,b}</code> are wildcards. Matching files are
+ * read in name order and decompressed if necessary. A glob without a match is refused at
+ * submission.
+ */
+public interface Pipeline {
+    /** Returns the argument {@code name}; its absence refuses the submission. */
+    String getArgument(String name);
+
+    String getArgument(String name, String defaultValue);
+
+    /** Reads one record per line of UTF-8 text, without the line terminator. */
+    Dataset<String> readText(String glob);
+
+    /** Reads tab-separated lines without a header; columns map to components by position. */
+    <T extends Record> Dataset<T> readTsv(String glob, Class<T> type);
+
+    <T> Dataset<T> read(String glob, InputFormat<T> format);
+
+    /**
+     * Reads files and transforms their records with a function that depends on the file.
+     *
+     * @param createFunction receives the file's name without its directory
+     */
+    <T, R> Dataset<R> read(
+            String glob,
+            InputFormat<T> format,
+            Class<R> resultType,
+            Function<String, FlatMapFunction<T, R>> createFunction);
+
+    /** Returns the numbers 0 to {@code count - 1}, spread over as many tasks as is practical. */
+    Dataset<Long> range(long count);
+}

@@ -1,0 +1,26 @@
+package io.spotline.execution;
+
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TaskSpec;
+
+/** A job whose graph has been built from its jar. Thread-safe. */
+public interface LoadedJob extends AutoCloseable {
+    /** Returns the stages, with globs as the job wrote them and without {@code Source.tasks}. */
+    StageGraph getStageGraph();
+
+    /**
+     * Runs one task on the calling thread and writes {@link TaskEnvironment#getOutputFile}: a
+     * partition file or, for a sink, the bytes of the part file, whose digest is their XXH3-64.
+     *
+     * @return the key, digest, record count and sizes of the output
+     * @throws TaskFailedException for every failure, cancellation included
+     */
+    PartitionInfo runTask(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
+
+    /** Drops tables that were built from the broadcast output of {@code stageIndex}. */
+    void releaseBroadcast(int stageIndex);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,36 @@
+package io.spotline.execution;
+
+import io.spotline.protocol.message.InputSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What the worker provides to one task attempt. */
+public interface TaskEnvironment {
+    /**
+     * Returns the blocks of input {@code inputIndex}: one segment per partition of the task's
+     * {@code InputRange}, in partition order, holding the file's bytes for the range of buckets.
+     * Segments can be on the heap, native or mapped, and are valid until the task returns.
+     */
+    List<MemorySegment> getInputSegments(int inputIndex);
+
+    /**
+     * Opens the stored bytes of the split's object from {@code offset} to the object's end. The
+     * stream resumes after network errors. An {@link IOException} from this method or the stream
+     * must reach the worker as the cause of the {@link TaskFailedException}.
+     */
+    InputStream openSource(InputSplit split, long offset) throws IOException;
+
+    /** Returns the heap bytes that the task's buffers may use before they spill. */
+    long getMemoryBudgetBytes();
+
+    /** Returns a directory for spill files, which the worker deletes after the attempt. */
+    Path getScratchDirectory() throws IOException;
+
+    Path getOutputFile();
+
+    /** Polled between batches of records. */
+    boolean isCancelled();
+}

@@ -1,0 +1,27 @@
+package io.spotline.execution;
+
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import org.jspecify.annotations.Nullable;
+
+/** The failure of a task attempt, classified for the scheduler. */
+public final class TaskFailedException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    private final FailureKind kind;
+    private final Failure failure;
+
+    public TaskFailedException(FailureKind kind, Failure failure, @Nullable Throwable cause) {
+        super(failure.getMessage(), cause);
+        this.kind = kind;
+        this.failure = failure;
+    }
+
+    public FailureKind getKind() {
+        return kind;
+    }
+
+    public Failure getFailure() {
+        return failure;
+    }
+}

@@ -1,0 +1,41 @@
+package io.spotline.scheduler;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The protection policies. All but {@link #ADAPTIVE} are fixed, and exist for comparison. */
+public enum PolicyKind {
+    /** Chooses copy counts and checkpoints from the observed rates and costs. */
+    ADAPTIVE,
+    /** No copies and no checkpoints. */
+    LINEAGE,
+    /** Checkpoints every stage. */
+    CHECKPOINT_ALL,
+    /** Checkpoints at Young's interval for the whole fleet's time between failures. */
+    YOUNG_DALY,
+    /** Adaptive checkpoints without copies. */
+    CHECKPOINT_ONLY,
+    /** Two copies of each partition, with adaptive checkpoints. */
+    COPIES_2,
+    /** Three copies of each partition, with adaptive checkpoints. */
+    COPIES_3;
+
+    /** Returns the name on the command line, such as {@code copies-2}. */
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Returns the policy called {@code name}, or {@link #ADAPTIVE} if {@code name} is empty. */
+    public static PolicyKind parseName(String name) {
+        for (PolicyKind kind : values()) {
+            if (name.isEmpty() || kind.getName().equals(name)) {
+                return kind;
+            }
+        }
+        throw new IllegalArgumentException(
+                "unknown policy '"
+                        + name
+                        + "'; expected one of "
+                        + Arrays.stream(values()).map(PolicyKind::getName).toList());
+    }
+}

@@ -1,0 +1,29 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.WorkerStatus;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The leader's decisions. Each leader creates its own instance and first delivers every retained
+ * metadata record, in log order. It then delivers events in batches and calls {@link #schedule}
+ * after each batch, and at least every {@link SchedulerConfig#tickMicros}.
+ *
+ * <p>{@code nowMicros} counts from the Unix epoch and never decreases within one instance.
+ */
+public interface Scheduler {
+    void handleEvent(long nowMicros, SchedulerEvent event);
+
+    /** Returns the commands that follow from the events so far, to be executed in order. */
+    List<SchedulerCommand> schedule(long nowMicros);
+
+    /**
+     * Returns the report of a job whose {@code job_submitted} record was delivered and whose {@code
+     * job_ended} record was not. The caller completes or cancels a job by proposing this report,
+     * with another state, as {@code job_ended}.
+     */
+    Optional<JobReport> createJobReport(long jobId, long nowMicros);
+
+    List<WorkerStatus> createWorkerStatuses(long nowMicros);
+}
