@@ -3,6 +3,7 @@ package io.spotline.coordinator;
 import java.io.IOException;
 
 /** One member of the coordinator group. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Coordinator implements AutoCloseable {
     private Coordinator() {}
 
