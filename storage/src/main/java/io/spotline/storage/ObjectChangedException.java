@@ -1,0 +1,12 @@
+package io.spotline.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** A pinned object was modified, replaced or deleted. */
+public final class ObjectChangedException extends StorageException {
+    private static final long serialVersionUID = 1;
+
+    public ObjectChangedException(String uri, @Nullable Throwable cause) {
+        super(uri, uri + " was modified or deleted while it was in use", cause);
+    }
+}

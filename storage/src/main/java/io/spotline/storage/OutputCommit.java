@@ -1,0 +1,12 @@
+package io.spotline.storage;
+
+import java.util.List;
+
+/** The decision to publish exactly these part files at {@code outputUri}. */
+public record OutputCommit(String outputUri, long jobId, List<Output> outputs) {
+    /** One sink of the job. The index in {@code parts} is the partition index. */
+    public record Output(String name, String fileSuffix, List<Part> parts) {}
+
+    /** The committed attempt of a partition. {@code digest} is the XXH3-64 of the file's bytes. */
+    public record Part(long objectId, long length, long digest) {}
+}

@@ -1,0 +1,10 @@
+package io.spotline.storage;
+
+/** The output URI holds data of another origin, which has not been modified. */
+public final class OutputConflictException extends StorageException {
+    private static final long serialVersionUID = 1;
+
+    public OutputConflictException(String uri, String reason) {
+        super(uri, "output " + uri + " already exists: " + reason, null);
+    }
+}

@@ -1,0 +1,70 @@
+package io.spotline.storage;
+
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** The names of a job's attempts and of its published files. */
+public final class OutputLayout {
+    public static final String MANIFEST_NAME = "_manifest.json";
+
+    static final String S3_ATTEMPTS_DIRECTORY = "_parts";
+
+    private static final int MIN_DIGIT_COUNT = 5;
+
+    private OutputLayout() {}
+
+    /**
+     * Returns the URI to which one attempt writes its part file. It ends in the part's file name
+     * because a job that reads an S3 output reads these objects.
+     *
+     * @param objectId unique to the attempt
+     */
+    public static String getAttemptUri(
+            String outputUri,
+            long jobId,
+            String outputName,
+            String fileSuffix,
+            int partitionIndex,
+            long objectId) {
+        String directory = outputName + "/" + HexFormat.of().toHexDigits(objectId);
+        return StorageUris.joinUri(
+                getAttemptsUri(outputUri, jobId),
+                formatPath(directory, partitionIndex, MIN_DIGIT_COUNT, fileSuffix));
+    }
+
+    /**
+     * Returns {@code <outputName>/part-00000<fileSuffix>}. More than 100,000 partitions get more
+     * digits, so that name order is always partition order.
+     */
+    public static String getFinalPath(
+            String outputName, String fileSuffix, int partitionIndex, int partitionCount) {
+        int digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(partitionCount - 1).length());
+        return formatPath(outputName, partitionIndex, digitCount, fileSuffix);
+    }
+
+    /** Returns the directory of all attempts of a job: inside an S3 output, beside a local one. */
+    public static String getAttemptsUri(String outputUri, long jobId) {
+        String jobName = HexFormat.of().toHexDigits(jobId);
+        if (StorageUris.isS3Uri(outputUri)) {
+            return StorageUris.joinUri(outputUri, S3_ATTEMPTS_DIRECTORY + "/" + jobName);
+        }
+        Path outputDirectory = StorageUris.getPath(outputUri);
+        return StorageUris.formatFileUri(outputDirectory.resolveSibling(".spotline-" + jobName));
+    }
+
+    public static String getManifestUri(String outputUri) {
+        return StorageUris.joinUri(outputUri, MANIFEST_NAME);
+    }
+
+    private static String formatPath(
+            String directory, int partitionIndex, int digitCount, String fileSuffix) {
+        String format = "%s/part-%0" + digitCount + "d%s";
+        String path = String.format(Locale.ROOT, format, directory, partitionIndex, fileSuffix);
+        if (!StorageUris.isContainedPath(path) || fileSuffix.contains("/")) {
+            throw new IllegalArgumentException(
+                    "the output name and file suffix give the invalid relative path " + path);
+        }
+        return path;
+    }
+}
