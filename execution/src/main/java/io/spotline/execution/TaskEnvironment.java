@@ -1,5 +1,6 @@
 package io.spotline.execution;
 
+import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +31,14 @@ public interface TaskEnvironment {
     Path getScratchDirectory() throws IOException;
 
     Path getOutputFile();
+
+    /**
+     * Returns the codec for those blocks of the partition file that it shrinks. It affects neither
+     * digests nor raw sizes. Compression saves CPU time only where partitions cross a network.
+     */
+    default Compression getCompression() {
+        return Compression.NONE;
+    }
 
     /** Polled between batches of records. */
     boolean isCancelled();

@@ -1,0 +1,43 @@
+package io.spotline.execution.partition;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A block holds whole records of one bucket, after this little-endian header.
+ *
+ * <pre>
+ *  0  int32   CRC32C of the rest of the header and the stored payload
+ *  4  int32   stored length of the payload
+ *  8  int32   raw length of the payload
+ * 12  uint16  bucket index
+ * 14  uint8   ordinal of the {@link Compression}
+ * 15  uint8   format version
+ * </pre>
+ */
+public final class BlockFormat {
+    /** The limit on the encoded size of one record, including its key. */
+    public static final int MAX_RECORD_BYTES = 64 << 20;
+
+    static final int VERSION = 1;
+    static final int HEADER_BYTES = 16;
+    static final int STORED_LENGTH_OFFSET = 4;
+    static final int RAW_LENGTH_OFFSET = 8;
+    static final int BUCKET_OFFSET = 12;
+    static final int COMPRESSION_OFFSET = 14;
+    static final int VERSION_OFFSET = 15;
+    static final int MAX_PAYLOAD_BYTES = MAX_RECORD_BYTES + (1 << 20);
+
+    private BlockFormat() {}
+
+    /** Checks that {@code blocks} is a sequence of whole blocks with correct checksums. */
+    public static void verifyBlocks(MemorySegment blocks) throws CorruptPartitionException {
+        BlockReader reader = new BlockReader(blocks);
+        byte[] buffer = new byte[0];
+        while (reader.hasBlock()) {
+            if (buffer.length < reader.getStoredLength()) {
+                buffer = new byte[Math.max(reader.getStoredLength(), 2 * buffer.length)];
+            }
+            reader.readStoredPayload(buffer, 0);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.spotline.execution.partition;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.spotline.execution.codec.Bytes;
+import java.lang.foreign.MemorySegment;
+import java.util.zip.CRC32C;
+
+/** Reads and verifies consecutive blocks. The getters describe the next unread block. */
+public final class BlockReader {
+    private static final Compression[] COMPRESSIONS = Compression.values();
+
+    private final MemorySegment blocks;
+    private final long endOffset;
+    private final byte[] header = new byte[BlockFormat.HEADER_BYTES];
+    private long blockOffset;
+
+    public BlockReader(MemorySegment blocks) throws CorruptPartitionException {
+        this.blocks = blocks;
+        this.endOffset = blocks.byteSize();
+        readHeader();
+    }
+
+    public boolean hasBlock() {
+        return blockOffset < endOffset;
+    }
+
+    public int getBucketIndex() {
+        return Short.toUnsignedInt(Bytes.getShort(header, BlockFormat.BUCKET_OFFSET));
+    }
+
+    public int getRawLength() {
+        return Bytes.getInt(header, BlockFormat.RAW_LENGTH_OFFSET);
+    }
+
+    /** Writes the block's {@link #getRawLength} bytes to {@code target} and advances. */
+    public void readBlock(byte[] target, int targetOffset) throws CorruptPartitionException {
+        Compression compression = COMPRESSIONS[header[BlockFormat.COMPRESSION_OFFSET]];
+        if (compression == Compression.NONE) {
+            readStoredPayload(target, targetOffset);
+            return;
+        }
+        int rawLength = getRawLength();
+        byte[] stored = new byte[getStoredLength()];
+        readStoredPayload(stored, 0);
+        int length = compression.decompress(stored, stored.length, target, targetOffset, rawLength);
+        if (length != rawLength) {
+            throw new CorruptPartitionException(
+                    "A block decompresses to %d bytes instead of rawLength=%d"
+                            .formatted(length, rawLength));
+        }
+    }
+
+    int getStoredLength() {
+        return Bytes.getInt(header, BlockFormat.STORED_LENGTH_OFFSET);
+    }
+
+    void readStoredPayload(byte[] target, int targetOffset) throws CorruptPartitionException {
+        int length = getStoredLength();
+        long payloadOffset = blockOffset + BlockFormat.HEADER_BYTES;
+        MemorySegment.copy(blocks, JAVA_BYTE, payloadOffset, target, targetOffset, length);
+        CRC32C checksum = new CRC32C();
+        checksum.update(header, Integer.BYTES, BlockFormat.HEADER_BYTES - Integer.BYTES);
+        checksum.update(target, targetOffset, length);
+        if ((int) checksum.getValue() != Bytes.getInt(header, 0)) {
+            throw createException("has an incorrect checksum");
+        }
+        blockOffset = payloadOffset + length;
+        readHeader();
+    }
+
+    private void readHeader() throws CorruptPartitionException {
+        if (!hasBlock()) {
+            return;
+        }
+        long availableBytes = endOffset - blockOffset - BlockFormat.HEADER_BYTES;
+        if (availableBytes < 0) {
+            throw createException("has a truncated header");
+        }
+        MemorySegment.copy(blocks, JAVA_BYTE, blockOffset, header, 0, header.length);
+        int version = Byte.toUnsignedInt(header[BlockFormat.VERSION_OFFSET]);
+        if (version != BlockFormat.VERSION) {
+            throw createException(
+                    "has version=%d; this release reads version %d"
+                            .formatted(version, BlockFormat.VERSION));
+        }
+        int storedLength = getStoredLength();
+        int rawLength = getRawLength();
+        if (storedLength <= 0
+                || storedLength > availableBytes
+                || storedLength > rawLength
+                || rawLength > BlockFormat.MAX_PAYLOAD_BYTES
+                || Byte.toUnsignedInt(header[BlockFormat.COMPRESSION_OFFSET])
+                        >= COMPRESSIONS.length) {
+            throw createException(
+                    "is truncated or has an invalid header: storedLength=%d, rawLength=%d"
+                            .formatted(storedLength, rawLength));
+        }
+    }
+
+    private CorruptPartitionException createException(String problem) {
+        return new CorruptPartitionException("The block at offset=" + blockOffset + " " + problem);
+    }
+}

@@ -1,0 +1,89 @@
+package io.spotline.execution.partition;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Writes a partition file, bucket by bucket. */
+public final class PartitionWriter implements Closeable {
+    private static final int TARGET_BLOCK_BYTES = 128 << 10;
+
+    private final FileChannel channel;
+    private final BlockWriter blockWriter;
+    private final HashStream64 digest = Hashing.xxh3_64().hashStream();
+    private final long[] bucketOffsets;
+    private int currentBucketIndex;
+    private long bucketRawBytes;
+    private long rawBytes;
+
+    /** The {@code bucketCount} excludes the summary bucket. */
+    public PartitionWriter(Path file, int bucketCount, Compression compression) throws IOException {
+        if (bucketCount < 1 || bucketCount > PartitionFile.MAX_BUCKET_COUNT) {
+            throw new IllegalArgumentException(
+                    "bucketCount=%d is not between 1 and %d"
+                            .formatted(bucketCount, PartitionFile.MAX_BUCKET_COUNT));
+        }
+        bucketOffsets = new long[bucketCount + 2];
+        channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+        blockWriter = new BlockWriter(channel, compression, TARGET_BLOCK_BYTES);
+    }
+
+    /**
+     * Appends whole records to a bucket.
+     *
+     * @param bucketIndex at least that of the previous call; {@code bucketCount} is the summary
+     */
+    public void appendRecords(int bucketIndex, byte[] source, int offset, int length)
+            throws IOException {
+        if (bucketIndex != currentBucketIndex) {
+            if (bucketIndex < currentBucketIndex || bucketIndex > bucketOffsets.length - 2) {
+                throw new IllegalArgumentException(
+                        "bucketIndex=%d is not between %d and %d"
+                                .formatted(
+                                        bucketIndex, currentBucketIndex, bucketOffsets.length - 2));
+            }
+            endBucketsBefore(bucketIndex);
+        }
+        blockWriter.appendRecords(bucketIndex, source, offset, length);
+        digest.putBytes(source, offset, length);
+        bucketRawBytes += length;
+    }
+
+    /** Writes the index and the footer. The caller still closes this writer. */
+    public PartitionFile finishFile(long recordCount) throws IOException {
+        endBucketsBefore(bucketOffsets.length - 1);
+        blockWriter.flushBlocks();
+        long fileDigest = digest.putInt(bucketOffsets.length).putLong(recordCount).getAsLong();
+        PartitionFile file = new PartitionFile(bucketOffsets, fileDigest, recordCount, rawBytes);
+        ByteBuffer trailer = file.encodeTrailer();
+        while (trailer.hasRemaining()) {
+            channel.write(trailer);
+        }
+        return file;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private void endBucketsBefore(int bucketIndex) throws IOException {
+        if (bucketRawBytes > 0) {
+            digest.putInt(currentBucketIndex).putLong(bucketRawBytes);
+            rawBytes += bucketRawBytes;
+            bucketRawBytes = 0;
+        }
+        long offset = blockWriter.endBlock();
+        while (currentBucketIndex < bucketIndex) {
+            bucketOffsets[++currentBucketIndex] = offset;
+        }
+    }
+}
