@@ -1,7 +1,26 @@
 package io.spotline.api;
 
-/** The part of an input file that one task reads. */
+import java.io.IOException;
+
+/**
+ * The part of an input file that one task reads. The splits of a file partition its decompressed
+ * content at arbitrary bytes; {@link LineReader} turns that into a partition of its lines.
+ */
 public interface FileSplit {
     /** Returns the file's name without its directory. */
     String getFileName();
+
+    /** Returns whether the split starts at the first byte of the file. */
+    boolean isFirst();
+
+    /**
+     * Returns whether the split covers the file. Always true for a format that is not splittable.
+     */
+    boolean isWholeFile();
+
+    /** Returns a split that covers the same file, for example to read its header. */
+    FileSplit getWholeFile();
+
+    /** Opens the decompressed content from the start of the split to the end of the file. */
+    SplitInputStream openContent() throws IOException;
 }

@@ -1,0 +1,54 @@
+package io.spotline.api;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Scans byte arrays eight bytes at a time. Ranges are half-open. */
+public final class ByteArrays {
+    private static final VarHandle WORDS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
+    private ByteArrays() {}
+
+    /** Returns the index of the first {@code value} in the range, or {@code end} without one. */
+    public static int findByte(byte[] bytes, int start, int end, byte value) {
+        long pattern = Byte.toUnsignedLong(value) * LOW_BITS;
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long difference = (long) WORDS.get(bytes, index) ^ pattern;
+            long matches = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
+        while (index < end && bytes[index] != value) {
+            index++;
+        }
+        return index;
+    }
+
+    /**
+     * Returns the index of the first byte that is not between the ASCII characters {@code min} and
+     * {@code max} inclusive, or {@code end} without one.
+     */
+    public static int findByteOutside(byte[] bytes, int start, int end, char min, char max) {
+        long belowPattern = min * LOW_BITS;
+        long abovePattern = (Byte.MAX_VALUE - max) * LOW_BITS;
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, index);
+            // A borrow or carry starts only at a byte outside, so the lowest match is exact.
+            long matches = ((word - belowPattern) | (word + abovePattern) | word) & HIGH_BITS;
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
+        while (index < end && bytes[index] >= min && bytes[index] <= max) {
+            index++;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,236 @@
+package io.spotline.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+
+/**
+ * Reads the lines of a split as ranges of a reused buffer. Over all splits of a file, {@link
+ * #readLine} yields each line exactly once: a line belongs to the split that holds the line feed
+ * before it. Lines end with LF, CRLF or the file, and a UTF-8 byte order mark is skipped.
+ *
+ * {@snippet :
+ * try (LineReader lines = LineReader.open(split)) {
+ *     while (lines.readLine()) {
+ *         output.emit(parse(lines.getBuffer(), lines.getStart(), lines.getEnd()));
+ *     }
+ * }
+ * }
+ */
+public final class LineReader implements Closeable {
+    /** The length of the longest accepted line, including its terminator. */
+    public static final int MAX_LINE_BYTES = 64 << 20;
+
+    private static final int INITIAL_BUFFER_BYTES = 64 << 10;
+    private static final byte LINE_FEED = '\n';
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
+    private final SplitInputStream input;
+    private final boolean isFirstSplit;
+    private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+    private long bufferOffset;
+    private int position;
+    private int limit;
+    private int lineStart;
+    private int lineEnd;
+    private long lineOffset;
+    private long lineNumber;
+    private long splitLength;
+
+    private LineReader(SplitInputStream input, boolean isFirstSplit) {
+        this.input = input;
+        this.isFirstSplit = isFirstSplit;
+        this.splitLength = input.getSplitLength();
+    }
+
+    /** Returns a reader that is positioned before the first line of {@code split}. */
+    public static LineReader open(FileSplit split) throws IOException {
+        LineReader reader = new LineReader(split.openContent(), split.isFirst());
+        try {
+            if (split.isFirst()) {
+                reader.skipByteOrderMark();
+            } else {
+                reader.skipPartialLine();
+            }
+            return reader;
+        } catch (IOException | RuntimeException exception) {
+            reader.close();
+            throw exception;
+        }
+    }
+
+    /** Advances to the next line if it belongs to the split, and returns whether it did. */
+    public boolean readLine() throws IOException {
+        // Buffering the line's first byte guarantees that splitLength is known if it matters.
+        return (position < limit || fillBuffer())
+                && (bufferOffset + position <= splitLength || (isFirstSplit && lineNumber == 0))
+                && readContinuationLine();
+    }
+
+    /** Like {@link #readLine}, but skips empty lines. */
+    public boolean readNonEmptyLine() throws IOException {
+        while (readLine()) {
+            if (lineEnd > lineStart) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Advances to the next line even past the end of the split, to finish a record of several
+     * lines. Returns false at the end of the file.
+     */
+    public boolean readContinuationLine() throws IOException {
+        int end = ByteArrays.findByte(buffer, position, limit, LINE_FEED);
+        if (end == limit) {
+            end = bufferLine(0);
+            if (position == limit) {
+                return false;
+            }
+        }
+        lineStart = position;
+        lineEnd = end > position && buffer[end - 1] == '\r' ? end - 1 : end;
+        lineOffset = bufferOffset + position;
+        lineNumber++;
+        position = Math.min(end + 1, limit);
+        return true;
+    }
+
+    /**
+     * Returns the first byte of a later line (its terminator if it is empty), or -1 at the end of
+     * the file. Invalidates the range of the current line.
+     *
+     * @param skippedLineCount 0 for the next line
+     */
+    public int peekFirstByte(int skippedLineCount) throws IOException {
+        int distance = 0;
+        for (int lineIndex = 0; lineIndex < skippedLineCount; lineIndex++) {
+            int end = bufferLine(distance);
+            if (end == limit) {
+                return -1;
+            }
+            distance = end + 1 - position;
+        }
+        return position + distance < limit || fillBuffer()
+                ? Byte.toUnsignedInt(buffer[position + distance])
+                : -1;
+    }
+
+    /** Returns the array that holds the current line, which is valid until the next read. */
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the index of the current line's first byte in {@link #getBuffer}. */
+    public int getStart() {
+        return lineStart;
+    }
+
+    /** Returns the index after the current line's last byte, excluding its terminator. */
+    public int getEnd() {
+        return lineEnd;
+    }
+
+    public int getLength() {
+        return lineEnd - lineStart;
+    }
+
+    public boolean startsWith(char asciiCharacter) {
+        return lineEnd > lineStart && buffer[lineStart] == asciiCharacter;
+    }
+
+    /** Decodes the current line; invalid UTF-8 is a {@link MalformedRecordException}. */
+    public String decodeLine() {
+        return decodeRange(lineStart, lineEnd);
+    }
+
+    /** Decodes a range of the buffer; invalid UTF-8 is a {@link MalformedRecordException}. */
+    public String decodeRange(int start, int end) {
+        String text = new String(buffer, start, end - start, UTF_8);
+        if (text.indexOf('\uFFFD') < 0) {
+            return text;
+        }
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(buffer, start, end - start))
+                    .toString();
+        } catch (CharacterCodingException exception) {
+            throw createException("invalid UTF-8; convert the file to UTF-8");
+        }
+    }
+
+    /** Returns an exception that names the position of the current line and {@code cause}. */
+    public MalformedRecordException createException(String cause) {
+        String location = isFirstSplit ? "line " + lineNumber : input.describeOffset(lineOffset);
+        return new MalformedRecordException(location + ": " + cause);
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+
+    private void skipByteOrderMark() throws IOException {
+        int length = BYTE_ORDER_MARK.length;
+        limit = input.readNBytes(buffer, 0, length);
+        splitLength = input.getSplitLength();
+        if (Arrays.equals(buffer, 0, limit, BYTE_ORDER_MARK, 0, length)) {
+            position = length;
+        }
+    }
+
+    private void skipPartialLine() throws IOException {
+        while (bufferOffset + position <= splitLength && (position < limit || fillBuffer())) {
+            position = ByteArrays.findByte(buffer, position, limit, LINE_FEED);
+            if (position < limit) {
+                position++;
+                return;
+            }
+        }
+    }
+
+    /**
+     * Buffers the line that starts {@code distance} bytes after {@code position}. Returns the index
+     * of its line feed, or {@code limit} if the file ends first.
+     */
+    private int bufferLine(int distance) throws IOException {
+        int scannedLength = distance;
+        while (true) {
+            int end = ByteArrays.findByte(buffer, position + scannedLength, limit, LINE_FEED);
+            if (end < limit) {
+                return end;
+            }
+            scannedLength = limit - position;
+            if (!fillBuffer()) {
+                return limit;
+            }
+        }
+    }
+
+    /** Appends input to the unread bytes, which may move. Returns false at the end of the file. */
+    private boolean fillBuffer() throws IOException {
+        if (position > 0) {
+            System.arraycopy(buffer, position, buffer, 0, limit - position);
+            bufferOffset += position;
+            limit -= position;
+            position = 0;
+        }
+        if (limit == buffer.length) {
+            if (limit >= MAX_LINE_BYTES) {
+                lineNumber++;
+                lineOffset = bufferOffset;
+                throw createException("the line exceeds the limit of " + MAX_LINE_BYTES + " bytes");
+            }
+            buffer = Arrays.copyOf(buffer, 2 * limit);
+        }
+        int byteCount = input.read(buffer, limit, buffer.length - limit);
+        splitLength = input.getSplitLength();
+        limit += Math.max(byteCount, 0);
+        return byteCount >= 0;
+    }
+}

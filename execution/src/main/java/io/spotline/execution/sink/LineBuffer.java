@@ -1,0 +1,101 @@
+package io.spotline.execution.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.api.ByteArrays;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+
+/** A growing buffer of UTF-8 lines. Each field method appends a value and a tab. */
+final class LineBuffer {
+    private static final int MAX_INTEGER_FIELD_BYTES = 21;
+    private static final int MAX_QUOTED_BYTES = 80;
+
+    private byte[] bytes = new byte[1 << 12];
+    private int length;
+
+    int getLength() {
+        return length;
+    }
+
+    /** Writes the content to {@code output} and empties the buffer. */
+    void drainTo(OutputStream output) throws IOException {
+        output.write(bytes, 0, length);
+        length = 0;
+    }
+
+    void appendLine(String line) {
+        appendTerminated(line.getBytes(UTF_8), '\n');
+    }
+
+    /** Replaces the tab after the last field by a line feed. */
+    void endRow() {
+        bytes[length - 1] = '\n';
+    }
+
+    void appendNullField() {
+        reserveBytes(2);
+        bytes[length++] = '.';
+        bytes[length++] = '\t';
+    }
+
+    void appendIntegerField(long value) {
+        reserveBytes(MAX_INTEGER_FIELD_BYTES);
+        if (value < 0) {
+            bytes[length++] = '-';
+        }
+        // Digits are taken from the negated magnitude, which also exists for Long.MIN_VALUE.
+        long remainder = value < 0 ? value : -value;
+        int digitCount = 1;
+        for (long bound = -10; digitCount < 19 && remainder <= bound; bound *= 10) {
+            digitCount++;
+        }
+        for (int index = length + digitCount - 1; index >= length; index--) {
+            long quotient = remainder / 10;
+            bytes[index] = (byte) ('0' + quotient * 10 - remainder);
+            remainder = quotient;
+        }
+        length += digitCount;
+        bytes[length++] = '\t';
+    }
+
+    void appendEnumField(Enum<?> value) {
+        appendTextField(value.name());
+    }
+
+    void appendTextField(Object value) {
+        appendBytesField(value.toString().getBytes(UTF_8));
+    }
+
+    void appendBytesField(byte[] value) {
+        int index = ByteArrays.findByteOutside(value, 0, value.length, ' ', '~');
+        for (; index < value.length; index++) {
+            if (value[index] == '\t' || value[index] == '\n' || value[index] == '\r') {
+                throw new IllegalArgumentException(
+                        "a TSV value contains a tab or line break at byte %d: \"%s\""
+                                .formatted(
+                                        index,
+                                        new String(
+                                                value,
+                                                0,
+                                                Math.min(value.length, MAX_QUOTED_BYTES),
+                                                UTF_8)));
+            }
+        }
+        appendTerminated(value, '\t');
+    }
+
+    private void appendTerminated(byte[] value, char terminator) {
+        reserveBytes(value.length + 1);
+        System.arraycopy(value, 0, bytes, length, value.length);
+        length += value.length;
+        bytes[length++] = (byte) terminator;
+    }
+
+    private void reserveBytes(int byteCount) {
+        if (bytes.length - length < byteCount) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + byteCount));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.spotline.execution.sink;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Objects;
+
+/** Formats a record's components as columns, through one method handle that the JIT inlines. */
+final class TsvLineFormat<T> extends LineFormat<T> {
+    private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+
+    private final MethodHandle appendFields;
+
+    TsvLineFormat(Class<T> type) {
+        if (type.isRecord() && type.getRecordComponents().length == 0) {
+            throw new IllegalArgumentException("type=" + type.getName() + " has no components");
+        }
+        try {
+            MethodHandle appender =
+                    type.isRecord()
+                            ? createRecordAppender(type)
+                            : createFieldAppender(type, "the dataset");
+            this.appendFields =
+                    appender.asType(methodType(void.class, LineBuffer.class, Object.class));
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException("cannot access " + type.getName(), exception);
+        }
+    }
+
+    @Override
+    void appendLine(T record, LineBuffer buffer) {
+        try {
+            appendFields.invokeExact(buffer, (Object) record);
+        } catch (RuntimeException | Error exception) {
+            throw exception;
+        } catch (Throwable exception) {
+            throw new UndeclaredThrowableException(exception);
+        }
+        buffer.endRow();
+    }
+
+    private static MethodHandle createRecordAppender(Class<?> type)
+            throws ReflectiveOperationException {
+        MethodHandle appender = MethodHandles.empty(methodType(void.class, LineBuffer.class, type));
+        for (RecordComponent component : type.getRecordComponents()) {
+            Method accessor = component.getAccessor();
+            accessor.setAccessible(true);
+            String description = "component " + component.getName() + " of " + type.getName();
+            MethodHandle appendField =
+                    MethodHandles.filterArguments(
+                            createFieldAppender(component.getType(), description),
+                            1,
+                            LOOKUP.unreflect(accessor));
+            appender = MethodHandles.foldArguments(appendField, appender);
+        }
+        return appender;
+    }
+
+    /** Returns a handle that takes a {@link LineBuffer} and a value of {@code type}. */
+    private static MethodHandle createFieldAppender(Class<?> type, String description)
+            throws ReflectiveOperationException {
+        Class<?> valueType = methodType(type).unwrap().returnType();
+        MethodHandle appender;
+        if (valueType == long.class
+                || valueType == int.class
+                || valueType == short.class
+                || valueType == byte.class) {
+            appender = findAppender("appendIntegerField", long.class);
+        } else if (type == byte[].class) {
+            appender = findAppender("appendBytesField", byte[].class);
+        } else if (type.isEnum()) {
+            appender = findAppender("appendEnumField", Enum.class);
+        } else if (valueType.isPrimitive() || type == String.class) {
+            appender = findAppender("appendTextField", Object.class);
+        } else {
+            throw new IllegalArgumentException(
+                    description
+                            + " has type "
+                            + type.getSimpleName()
+                            + "; a TSV column must be a primitive, a wrapper, String, byte[] or an"
+                            + " enum. Use writeText for other types");
+        }
+        appender = appender.asType(methodType(void.class, LineBuffer.class, type));
+        if (type.isPrimitive()) {
+            return appender;
+        }
+        MethodHandle isNull =
+                LOOKUP.findStatic(Objects.class, "isNull", methodType(boolean.class, Object.class))
+                        .asType(methodType(boolean.class, type));
+        return MethodHandles.guardWithTest(
+                MethodHandles.dropArguments(isNull, 0, LineBuffer.class),
+                MethodHandles.dropArguments(findAppender("appendNullField"), 1, type),
+                appender);
+    }
+
+    private static MethodHandle findAppender(String name, Class<?>... parameterTypes)
+            throws ReflectiveOperationException {
+        return LOOKUP.findVirtual(LineBuffer.class, name, methodType(void.class, parameterTypes));
+    }
+}

@@ -1,0 +1,48 @@
+package io.spotline.execution.source;
+
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
+import io.spotline.api.InputFormat;
+import io.spotline.api.LineReader;
+import java.io.IOException;
+
+/** One record per line of UTF-8 text. Empty lines are records, except at the end of the file. */
+public final class TextFormat implements InputFormat<String> {
+    @Override
+    public Class<String> getRecordType() {
+        return String.class;
+    }
+
+    @Override
+    public boolean isSplittable() {
+        return true;
+    }
+
+    @Override
+    public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
+        try (LineReader lines = LineReader.open(split)) {
+            long emptyLineCount = 0;
+            while (lines.readLine()) {
+                if (lines.getLength() == 0) {
+                    emptyLineCount++;
+                } else {
+                    emitEmptyLines(emptyLineCount, output);
+                    emptyLineCount = 0;
+                    output.emit(lines.decodeLine());
+                }
+            }
+            while (emptyLineCount > 0 && lines.readContinuationLine()) {
+                if (lines.getLength() > 0) {
+                    emitEmptyLines(emptyLineCount, output);
+                    return;
+                }
+            }
+        }
+    }
+
+    private static void emitEmptyLines(long lineCount, Emitter<String> output) {
+        for (long index = 0; index < lineCount; index++) {
+            output.emit("");
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.spotline.genomics;
+
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
+import io.spotline.api.InputFormat;
+import io.spotline.api.LineReader;
+import java.io.IOException;
+
+/**
+ * FASTQ. A split can be found reliably only among four-line records, so a file that is large enough
+ * to be split is rejected if it has wrapped lines; read it with {@link #createUnsplitFormat}.
+ */
+public final class FastqFormat implements InputFormat<FastqRecord> {
+    private final boolean isSplittable;
+
+    public FastqFormat() {
+        this(true);
+    }
+
+    private FastqFormat(boolean isSplittable) {
+        this.isSplittable = isSplittable;
+    }
+
+    /**
+     * Returns a format that reads each file in one task, and so accepts wrapped lines at any size.
+     */
+    public static FastqFormat createUnsplitFormat() {
+        return new FastqFormat(false);
+    }
+
+    @Override
+    public Class<FastqRecord> getRecordType() {
+        return FastqRecord.class;
+    }
+
+    @Override
+    public boolean isSplittable() {
+        return isSplittable;
+    }
+
+    @Override
+    public void readRecords(FileSplit split, Emitter<FastqRecord> output) throws IOException {
+        try (LineReader lines = LineReader.open(split)) {
+            if (!split.isFirst() && !skipToTitle(lines)) {
+                return;
+            }
+            FastqParser parser = new FastqParser(lines, split);
+            while (lines.readNonEmptyLine()) {
+                output.emit(parser.parseRecord());
+            }
+            // The next record's split skips whatever does not look like a four-line record.
+            // Validating that record here proves that nothing is skipped.
+            while (lines.readContinuationLine()) {
+                if (lines.getLength() > 0) {
+                    parser.parseRecord();
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Skips to the first title; returns false if the split ends first. */
+    private static boolean skipToTitle(LineReader lines) throws IOException {
+        // A quality line can start with '@', but two lines after it are bases, never '+'.
+        while (lines.peekFirstByte(0) != '@' || lines.peekFirstByte(2) != '+') {
+            if (!lines.readLine()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

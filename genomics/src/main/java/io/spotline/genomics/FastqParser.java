@@ -1,0 +1,129 @@
+package io.spotline.genomics;
+
+import io.spotline.api.ByteArrays;
+import io.spotline.api.FileSplit;
+import io.spotline.api.LineReader;
+import io.spotline.api.MalformedRecordException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Parses and validates consecutive FASTQ records. */
+final class FastqParser {
+    private final LineReader lines;
+    private final boolean isFirstSplit;
+    private final boolean allowsWrappedLines;
+    private long recordNumber;
+
+    FastqParser(LineReader lines, FileSplit split) {
+        this.lines = lines;
+        this.isFirstSplit = split.isFirst();
+        this.allowsWrappedLines = split.isWholeFile();
+    }
+
+    /** Parses the record whose title is the current line. */
+    FastqRecord parseRecord() throws IOException {
+        recordNumber++;
+        if (!lines.startsWith('@')) {
+            throw createException(
+                    "expected a title that starts with '@', found "
+                            + Sequences.describeByte(lines, lines.getStart()));
+        }
+        byte[] title = Arrays.copyOfRange(lines.getBuffer(), lines.getStart() + 1, lines.getEnd());
+        requireLine("bases");
+        byte[] bases = copyBases();
+        requireLine("'+' line");
+        if (!lines.startsWith('+')) {
+            bases = readWrappedBases(bases);
+        }
+        if (lines.getLength() > 1 && !isTitleRepeated(title)) {
+            throw createException("the text after '+' differs from the title");
+        }
+        // The empty last line of an empty read is absent if the file has no final line feed.
+        if (!lines.readContinuationLine()) {
+            if (bases.length > 0) {
+                throw createException("the file ends before the qualities");
+            }
+            return new FastqRecord(title, bases, bases);
+        }
+        byte[] qualities = copyQualities();
+        if (qualities.length != bases.length) {
+            qualities = readWrappedQualities(qualities, bases.length);
+        }
+        return new FastqRecord(title, bases, qualities);
+    }
+
+    private boolean isTitleRepeated(byte[] title) {
+        return Arrays.equals(
+                lines.getBuffer(), lines.getStart() + 1, lines.getEnd(), title, 0, title.length);
+    }
+
+    private byte[] readWrappedBases(byte[] firstLine) throws IOException {
+        ByteArrayOutputStream bases = new ByteArrayOutputStream();
+        bases.writeBytes(firstLine);
+        do {
+            bases.writeBytes(copyBases());
+            requireWrappingAllowed("expected a '+' line");
+            if (bases.size() > LineReader.MAX_LINE_BYTES) {
+                throw createException(
+                        "the read exceeds the limit of " + LineReader.MAX_LINE_BYTES + " bases");
+            }
+            requireLine("'+' line");
+        } while (!lines.startsWith('+'));
+        return bases.toByteArray();
+    }
+
+    private byte[] readWrappedQualities(byte[] firstLine, int baseCount) throws IOException {
+        String mismatch = "found " + firstLine.length + " qualities for " + baseCount + " bases";
+        ByteArrayOutputStream qualities = new ByteArrayOutputStream();
+        qualities.writeBytes(firstLine);
+        while (qualities.size() < baseCount) {
+            requireWrappingAllowed(mismatch);
+            if (lines.getLength() == 0 || !lines.readContinuationLine()) {
+                throw createException(mismatch);
+            }
+            qualities.writeBytes(copyQualities());
+        }
+        if (qualities.size() > baseCount) {
+            throw createException(mismatch);
+        }
+        return qualities.toByteArray();
+    }
+
+    private byte[] copyBases() {
+        int index = Sequences.findInvalidBase(lines.getBuffer(), lines.getStart(), lines.getEnd());
+        if (index < lines.getEnd()) {
+            throw createException("invalid base " + Sequences.describeByte(lines, index));
+        }
+        return Arrays.copyOfRange(lines.getBuffer(), lines.getStart(), lines.getEnd());
+    }
+
+    private byte[] copyQualities() {
+        byte[] buffer = lines.getBuffer();
+        int index = ByteArrays.findByteOutside(buffer, lines.getStart(), lines.getEnd(), '!', '~');
+        if (index < lines.getEnd()) {
+            throw createException("invalid quality " + Sequences.describeByte(lines, index));
+        }
+        return Arrays.copyOfRange(buffer, lines.getStart(), lines.getEnd());
+    }
+
+    private void requireLine(String expectedPart) throws IOException {
+        if (!lines.readContinuationLine()) {
+            throw createException("the file ends before the " + expectedPart);
+        }
+    }
+
+    private void requireWrappingAllowed(String cause) {
+        if (!allowsWrappedLines) {
+            throw createException(
+                    cause
+                            + "; if the file has wrapped lines, read it with"
+                            + " FastqFormat.createUnsplitFormat()");
+        }
+    }
+
+    private MalformedRecordException createException(String cause) {
+        return lines.createException(
+                isFirstSplit ? "FASTQ record " + recordNumber + ": " + cause : cause);
+    }
+}
