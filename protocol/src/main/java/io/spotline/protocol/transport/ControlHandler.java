@@ -1,0 +1,164 @@
+package io.spotline.protocol.transport;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The pipeline of one control connection: TLS, framing, heartbeats and the read timeout. */
+// A failed write or close ends in channelUnregistered, so their futures need no listener.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandlerAdapter
+        implements ControlConnection<O> {
+    private static final long CLOSE_TIMEOUT_MILLIS = 100;
+    // A cold JVM needs this long for its first handshake when many start on one machine.
+    private static final Duration MIN_HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Channel channel;
+    private final O heartbeat;
+    private final ControlTimeouts timeouts;
+    private final ControlListener<I, O> listener;
+    private @Nullable Future<?> timer;
+    private @Nullable Throwable closeCause;
+    private boolean isConnected;
+    private boolean isClosing;
+    private boolean hasSentMessage;
+    private int silentTickCount;
+
+    ControlHandler(
+            Channel channel,
+            O heartbeat,
+            ControlTimeouts timeouts,
+            ControlListener<I, O> listener) {
+        this.channel = channel;
+        this.heartbeat = heartbeat;
+        this.timeouts = timeouts;
+        this.listener = listener;
+    }
+
+    void installPipeline(SslHandler tlsHandler, Parser<I> parser) {
+        tlsHandler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
+        tlsHandler.setHandshakeTimeoutMillis(
+                Math.max(MIN_HANDSHAKE_TIMEOUT.toMillis(), timeouts.readTimeout().toMillis()));
+        ChannelInboundHandlerAdapter readObserver =
+                new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object bytes) {
+                        silentTickCount = 0;
+                        context.fireChannelRead(bytes);
+                    }
+                };
+        channel.pipeline().addLast(readObserver, tlsHandler, new MessageCodec(parser), this);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake) {
+            if (!handshake.isSuccess()) {
+                closeWithCause(handshake.cause());
+                return;
+            }
+            long intervalNanos = timeouts.heartbeatInterval().toNanos();
+            timer =
+                    channel.eventLoop()
+                            .scheduleWithFixedDelay(
+                                    this::handleTick,
+                                    intervalNanos,
+                                    intervalNanos,
+                                    TimeUnit.NANOSECONDS);
+            isConnected = true;
+            listener.onConnected(this);
+        }
+    }
+
+    // Counting ticks instead of reading a clock keeps a local pause from expiring the timeout.
+    private void handleTick() {
+        silentTickCount++;
+        if (silentTickCount > timeouts.readTimeout().dividedBy(timeouts.heartbeatInterval())) {
+            closeWithCause(
+                    new SocketTimeoutException(
+                            "no data within readTimeout=" + timeouts.readTimeout()));
+        } else if (hasSentMessage && channel.isWritable()) {
+            writeMessage(heartbeat);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // MessageCodec parses with a Parser<I>.
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (isConnected && !isClosing) {
+            listener.onMessage(this, (I) message);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeWithCause(cause);
+    }
+
+    @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        listener.onClosed(this, closeCause);
+    }
+
+    @Override
+    public void sendMessage(O message) {
+        runOnEventLoop(() -> writeMessage(message));
+    }
+
+    private void writeMessage(O message) {
+        if (isClosing) {
+            return;
+        }
+        hasSentMessage = true;
+        try {
+            channel.writeAndFlush(
+                    MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());
+        } catch (TooLongFrameException e) {
+            closeWithCause(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        runOnEventLoop(() -> closeWithCause(null));
+    }
+
+    void closeWithCause(@Nullable Throwable cause) {
+        if (!isClosing) {
+            isClosing = true;
+            closeCause = cause;
+            channel.close();
+        }
+    }
+
+    private void runOnEventLoop(Runnable action) {
+        if (channel.eventLoop().inEventLoop()) {
+            action.run();
+            return;
+        }
+        try {
+            channel.eventLoop().execute(action);
+        } catch (RejectedExecutionException _) {
+            // The transport has shut down, which has closed the channel.
+        }
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return String.valueOf(channel.remoteAddress());
+    }
+}

@@ -1,0 +1,20 @@
+package io.spotline.protocol.transport;
+
+import java.time.Duration;
+
+/**
+ * The liveness settings of one end of a control connection.
+ *
+ * @param heartbeatInterval the longest time between two messages from this end
+ * @param readTimeout the connection ends after this long without a byte from the other end. A pause
+ *     of this process counts as one heartbeat interval at most.
+ */
+public record ControlTimeouts(Duration heartbeatInterval, Duration readTimeout) {
+    public ControlTimeouts {
+        if (!heartbeatInterval.isPositive() || readTimeout.compareTo(heartbeatInterval) <= 0) {
+            throw new IllegalArgumentException(
+                    "heartbeatInterval=%s must be positive and less than readTimeout=%s"
+                            .formatted(heartbeatInterval, readTimeout));
+        }
+    }
+}

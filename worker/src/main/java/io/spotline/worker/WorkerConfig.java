@@ -1,0 +1,213 @@
+package io.spotline.worker;
+
+import io.spotline.protocol.security.Credentials;
+import io.spotline.protocol.transport.Addresses;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a worker. {@link Builder} documents them and has their defaults. */
+public record WorkerConfig(
+        List<InetSocketAddress> coordinatorAddresses,
+        Path dataDirectory,
+        Credentials credentials,
+        String bindHost,
+        int port,
+        String advertisedHost,
+        int slotCount,
+        String pool,
+        long memoryBudgetBytes,
+        long fetchBudgetBytes,
+        long diskBudgetBytes,
+        Duration noticeDuration,
+        Duration heartbeatInterval,
+        Duration leaderTimeout,
+        Duration peerTimeout,
+        boolean isLoopbackTlsEnabled,
+        @Nullable CloudProvider cloudProvider,
+        URI metadataUri) {
+
+    public WorkerConfig {
+        coordinatorAddresses = List.copyOf(coordinatorAddresses);
+        requireAtLeast("the number of coordinatorAddresses", coordinatorAddresses.size(), 1);
+        requireAtLeast("slotCount", slotCount, 1);
+        requireAtLeast("memoryBudgetBytes", memoryBudgetBytes, slotCount);
+        requireAtLeast("fetchBudgetBytes", fetchBudgetBytes, 0);
+        requireAtLeast("diskBudgetBytes", diskBudgetBytes, 0);
+        requireAtLeast("noticeDuration in milliseconds", noticeDuration.toMillis(), 0);
+        requireAtLeast("peerTimeout in milliseconds", peerTimeout.toMillis(), 1);
+        if (advertisedHost.equals("0.0.0.0") || advertisedHost.equals("::")) {
+            throw new IllegalArgumentException(
+                    "advertisedHost=%s is a wildcard; set it to an address that peers can reach"
+                            .formatted(advertisedHost));
+        }
+    }
+
+    private static void requireAtLeast(String name, long value, long minimum) {
+        if (value < minimum) {
+            throw new IllegalArgumentException(
+                    "%s is %d, but must be at least %d".formatted(name, value, minimum));
+        }
+    }
+
+    /** Takes the coordinators' worker endpoints as {@code host:port}. */
+    public static Builder createBuilder(
+            List<String> coordinatorAddresses, Path dataDirectory, Credentials credentials) {
+        return new Builder(coordinatorAddresses, dataDirectory, credentials);
+    }
+
+    /** Collects the optional settings. */
+    public static final class Builder {
+        private final List<String> coordinatorAddresses;
+        private final Path dataDirectory;
+        private final Credentials credentials;
+        private String bindHost = "127.0.0.1";
+        private int port;
+        private @Nullable String advertisedHost;
+        private int slotCount = Runtime.getRuntime().availableProcessors();
+        private String pool = "default";
+        private long memoryBudgetBytes = Runtime.getRuntime().maxMemory() / 2;
+        private long fetchBudgetBytes = Runtime.getRuntime().maxMemory() / 4;
+        private long diskBudgetBytes;
+        private Duration noticeDuration = Duration.ofSeconds(30);
+        private Duration heartbeatInterval = Duration.ofMillis(200);
+        private Duration leaderTimeout = Duration.ofSeconds(3);
+        private Duration peerTimeout = Duration.ofSeconds(3);
+        private boolean isLoopbackTlsEnabled;
+        private @Nullable CloudProvider cloudProvider;
+        private URI metadataUri = URI.create("http://169.254.169.254");
+
+        private Builder(
+                List<String> coordinatorAddresses, Path dataDirectory, Credentials credentials) {
+            this.coordinatorAddresses = coordinatorAddresses;
+            this.dataDirectory = dataDirectory;
+            this.credentials = credentials;
+        }
+
+        /** Sets the interface of the partition server. The default is loopback. */
+        public Builder setBindHost(String bindHost) {
+            this.bindHost = bindHost;
+            return this;
+        }
+
+        /** Sets the port of the partition server. The default, 0, selects a free port. */
+        public Builder setPort(int port) {
+            this.port = port;
+            return this;
+        }
+
+        /** Sets the host that peers connect to. The default is the bind host. */
+        public Builder setAdvertisedHost(String advertisedHost) {
+            this.advertisedHost = advertisedHost;
+            return this;
+        }
+
+        /** Sets how many tasks compute at once. The default is the processor count. */
+        public Builder setSlotCount(int slotCount) {
+            this.slotCount = slotCount;
+            return this;
+        }
+
+        /** Names the group of machines whose revocations are correlated with this one's. */
+        public Builder setPool(String pool) {
+            this.pool = pool;
+            return this;
+        }
+
+        /** Sets the heap that all slots together use before they spill. The default is half. */
+        public Builder setMemoryBudgetBytes(long memoryBudgetBytes) {
+            this.memoryBudgetBytes = memoryBudgetBytes;
+            return this;
+        }
+
+        /**
+         * Sets the off-heap memory for fetched input, beyond which input goes to spill files. The
+         * default is a quarter of the maximum heap size.
+         */
+        public Builder setFetchBudgetBytes(long fetchBudgetBytes) {
+            this.fetchBudgetBytes = fetchBudgetBytes;
+            return this;
+        }
+
+        /** Sets the limit for partition files. The default, 0, is 80% of the free space. */
+        public Builder setDiskBudgetBytes(long diskBudgetBytes) {
+            this.diskBudgetBytes = diskBudgetBytes;
+            return this;
+        }
+
+        /** Sets the time from {@link Worker#beginDrain()} to the expected revocation. */
+        public Builder setNoticeDuration(Duration noticeDuration) {
+            this.noticeDuration = noticeDuration;
+            return this;
+        }
+
+        public Builder setHeartbeatInterval(Duration heartbeatInterval) {
+            this.heartbeatInterval = heartbeatInterval;
+            return this;
+        }
+
+        /** Sets how long the leader may be silent before the worker looks for another. */
+        public Builder setLeaderTimeout(Duration leaderTimeout) {
+            this.leaderTimeout = leaderTimeout;
+            return this;
+        }
+
+        /** Sets how long a peer may leave requests unanswered before they fail. */
+        public Builder setPeerTimeout(Duration peerTimeout) {
+            this.peerTimeout = peerTimeout;
+            return this;
+        }
+
+        /**
+         * Also encrypts fetches from peers on a loopback address, which otherwise authenticate and
+         * then use plaintext. Off because loopback traffic stays in the kernel and TLS costs CPU
+         * time. Turn it on if a loopback port is forwarded to another machine, or to measure the
+         * cost of TLS on one machine. See journal/shuffle-transport.md.
+         */
+        public Builder setLoopbackTlsEnabled(boolean isLoopbackTlsEnabled) {
+            this.isLoopbackTlsEnabled = isLoopbackTlsEnabled;
+            return this;
+        }
+
+        /**
+         * Polls the provider's metadata service for a revocation notice, which gains the whole
+         * notice period for the drain. Off because the service exists only on that cloud: turn it
+         * on for its spot machines. See journal/shuffle-transport.md.
+         */
+        public Builder setCloudProvider(@Nullable CloudProvider cloudProvider) {
+            this.cloudProvider = cloudProvider;
+            return this;
+        }
+
+        /** Sets the base URI of the metadata service. The default is its link-local address. */
+        public Builder setMetadataUri(URI metadataUri) {
+            this.metadataUri = metadataUri;
+            return this;
+        }
+
+        public WorkerConfig buildConfig() {
+            return new WorkerConfig(
+                    coordinatorAddresses.stream().map(Addresses::parseAddress).toList(),
+                    dataDirectory,
+                    credentials,
+                    bindHost,
+                    port,
+                    advertisedHost == null ? bindHost : advertisedHost,
+                    slotCount,
+                    pool,
+                    memoryBudgetBytes,
+                    fetchBudgetBytes,
+                    diskBudgetBytes,
+                    noticeDuration,
+                    heartbeatInterval,
+                    leaderTimeout,
+                    peerTimeout,
+                    isLoopbackTlsEnabled,
+                    cloudProvider,
+                    metadataUri);
+        }
+    }
+}
