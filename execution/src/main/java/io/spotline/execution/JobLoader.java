@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /** Runs {@link Job#define} and plans the resulting graph. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class JobLoader {
     private JobLoader() {}
 
