@@ -1,0 +1,299 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CheckpointRepaired;
+import io.spotline.protocol.message.CheckpointSaved;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.CommittedOutput;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Checks the scheduler's messages and records against the promises, using the true state. */
+final class InvariantChecker {
+    private static final double STALL_REPORT_DELAY_SECONDS = 2;
+
+    /** Whether any worker has died, paused, lost its connection or lost a file. */
+    boolean hasWorkerFault;
+
+    private final SimulatedCluster cluster;
+    private final Map<SimulatedJob, Double> shortageStartSeconds = new HashMap<>();
+    private long electionMicros = Long.MIN_VALUE;
+
+    InvariantChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void noteElection() {
+        electionMicros = cluster.clock.getNowMicros();
+        shortageStartSeconds.clear();
+    }
+
+    void checkMessage(LeaderMessage message) {
+        for (long jobId : message.getEndedJobIdsList()) {
+            require(
+                    cluster.getJob(jobId).hasEnded(),
+                    "job %s was ended on a worker before job_ended",
+                    jobId);
+        }
+        for (PartitionKey key : message.getDeletedPartitionsList()) {
+            cluster.getPartition(key).wasDeletedByLeader = true;
+        }
+        message.getTasksList().forEach(this::checkTask);
+        message.getTransfersList().forEach(this::checkTransfer);
+    }
+
+    static void checkLocationUpdate(SimulatedStage stage, LocationUpdate update) {
+        if (update.getPartitionIndexesCount() == 0) {
+            require(
+                    update.getDigestsList().equals(getCompletion(stage).getDigestsList())
+                            && update.getPrimaryHoldersCount() == stage.partitions.length,
+                    "the full location table of %s differs from its committed digests",
+                    stage);
+        }
+    }
+
+    /** Call before {@code record} is applied. */
+    void checkRecord(SimulatedJob job, MetadataRecord record) {
+        switch (record.getRecordCase()) {
+            case STAGE_COMPLETED -> {
+                StageCompleted completion = record.getStageCompleted();
+                checkCompletion(job.stages.get(completion.getStageIndex()), completion);
+            }
+            case CHECKPOINT_SAVED -> {
+                CheckpointSaved saved = record.getCheckpointSaved();
+                SimulatedStage stage = job.stages.get(saved.getStageIndex());
+                require(
+                        !stage.isCheckpointReleased,
+                        "%s was checkpointed after its release",
+                        stage);
+                checkObjects(stage, saved.getObjectIdsList());
+            }
+            case CHECKPOINT_REPAIRED -> {
+                CheckpointRepaired repair = record.getCheckpointRepaired();
+                SimulatedStage stage = job.stages.get(repair.getStageIndex());
+                require(
+                        stage.checkpointObjectIds.length > 0,
+                        "%s has no checkpoint to repair",
+                        stage);
+                if (!stage.isCheckpointReleased) {
+                    checkObject(stage.partitions[repair.getPartitionIndex()], repair.getObjectId());
+                }
+            }
+            case CHECKPOINT_RELEASED -> {
+                SimulatedStage stage =
+                        job.stages.get(record.getCheckpointReleased().getStageIndex());
+                require(
+                        !stage.hasSavedCheckpoint()
+                                || !hasUncoveredConsumer(
+                                        stage, SimulatedStage::hasSavedCheckpoint, _ -> false),
+                        "the checkpoint of %s was released before newer ones covered its consumers",
+                        stage);
+            }
+            case COMMIT_DECIDED -> checkCommit(job, record.getCommitDecided());
+            case JOB_ENDED -> checkJobEnd(job, record.getJobEnded());
+            default -> {}
+        }
+    }
+
+    /** Checks that a job is reported as stalled while it has too few workers. */
+    void checkStallReport(SimulatedJob job) {
+        int minWorkerCount = Math.max(1, job.submission.getOptions().getMinWorkerCount());
+        Optional<JobReport> report =
+                cluster.leader.getConnectionCount() < minWorkerCount
+                        ? cluster.leader.createJobReport(job)
+                        : Optional.empty();
+        if (report.isEmpty() || !report.get().getState().equals(JobStates.RUNNING)) {
+            shortageStartSeconds.remove(job);
+            return;
+        }
+        double nowSeconds = cluster.clock.getNowSeconds();
+        double shortageSeconds =
+                nowSeconds - shortageStartSeconds.computeIfAbsent(job, _ -> nowSeconds);
+        require(
+                shortageSeconds
+                        < cluster.control.registrationGraceSeconds() + STALL_REPORT_DELAY_SECONDS,
+                "job %s is reported as running with fewer than min_worker_count workers",
+                job.jobId);
+    }
+
+    private void checkTask(TaskSpec spec) {
+        SimulatedPartition partition = cluster.getPartition(spec.getKey());
+        SimulatedStage stage = partition.stage;
+        require(
+                spec.getLayout().getTaskCount() == stage.partitions.length
+                        && spec.getInputsCount() == stage.profile.inputs().size(),
+                "the task for %s has a wrong layout or input count",
+                partition);
+        for (int inputIndex = 0; inputIndex < spec.getInputsCount(); inputIndex++) {
+            require(
+                    stage.getInputStage(inputIndex).completion != null,
+                    "the task for %s was sent before stage_completed of its inputs was committed",
+                    partition);
+        }
+        if (stage.completion != null) {
+            Predicate<SimulatedStage> isDamaged = other -> !other.corruptObjectIds.isEmpty();
+            require(
+                    isDamaged.test(stage)
+                            || hasUncoveredConsumer(
+                                    stage,
+                                    other ->
+                                            other.hasSavedCheckpoint()
+                                                    && other.isCheckpointDelivered,
+                                    isDamaged),
+                    "%s reruns although saved checkpoints or finished sinks cover its consumers",
+                    partition);
+        }
+        require(
+                hasWorkerFault
+                        || partition.wasDeletedByLeader
+                        || partition.firstSuccessMicros >= electionMicros,
+                "%s reruns after a failover although no worker was lost",
+                partition);
+    }
+
+    private void checkTransfer(Transfer transfer) {
+        SimulatedPartition partition = cluster.getPartition(transfer.getKey());
+        SimulatedStage stage = partition.stage;
+        if (transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE) {
+            require(
+                    stage.hasSavedCheckpoint()
+                            && stage.checkpointObjectIds[partition.partitionIndex]
+                                    == transfer.getObjectId(),
+                    "%s is restored from an object that is not in a saved, unreleased checkpoint",
+                    partition);
+        }
+        require(
+                stage.completion == null
+                        || stage.completion.getDigests(partition.partitionIndex)
+                                == transfer.getDigest(),
+                "a transfer of %s has another digest than the committed one",
+                partition);
+    }
+
+    /**
+     * Returns whether some consumer of {@code stage} may still have to run: it is incomplete or
+     * damaged, or it has no checkpoint and the same holds for one of its own consumers.
+     */
+    private static boolean hasUncoveredConsumer(
+            SimulatedStage stage,
+            Predicate<SimulatedStage> hasCheckpoint,
+            Predicate<SimulatedStage> isDamaged) {
+        List<SimulatedStage> stages = stage.job.stages;
+        boolean[] isRead = new boolean[stages.size()];
+        for (int index = stages.size() - 1; index > stage.stageIndex; index--) {
+            SimulatedStage consumer = stages.get(index);
+            if (consumer.completion == null
+                    || isDamaged.test(consumer)
+                    || (isRead[index] && !hasCheckpoint.test(consumer))) {
+                consumer.profile.inputs().forEach(input -> isRead[input.getStageIndex()] = true);
+            }
+        }
+        return isRead[stage.stageIndex];
+    }
+
+    private static void checkCompletion(SimulatedStage stage, StageCompleted completion) {
+        require(
+                completion.getDigestsCount() == stage.partitions.length,
+                "stage_completed of %s has a wrong number of digests",
+                stage);
+        for (SimulatedPartition partition : stage.partitions) {
+            require(
+                    partition.hasSucceeded()
+                            && (stage.isNondeterministic
+                                    || completion.getDigests(partition.partitionIndex)
+                                            == partition.computeDigest(0)),
+                    "stage_completed has a digest that no attempt of %s produced",
+                    partition);
+        }
+    }
+
+    private static void checkCommit(SimulatedJob job, CommitDecided commit) {
+        List<SimulatedStage> sinks =
+                job.stages.stream().filter(stage -> stage.profile.isSink()).toList();
+        require(
+                commit.getOutputsCount() == sinks.size(),
+                "the commit of job %s has a wrong number of outputs",
+                job.jobId);
+        for (SimulatedStage sink : sinks) {
+            CommittedOutput output =
+                    commit.getOutputsList().stream()
+                            .filter(
+                                    candidate ->
+                                            candidate.getOutputName().equals(sink.profile.name()))
+                            .findFirst()
+                            .orElse(CommittedOutput.getDefaultInstance());
+            checkObjects(sink, output.getObjectIdsList());
+            require(
+                    output.getDigestsList().equals(getCompletion(sink).getDigestsList())
+                            && output.getLengthsList()
+                                    .equals(
+                                            Arrays.stream(sink.partitions)
+                                                    .map(partition -> partition.storedBytes)
+                                                    .toList()),
+                    "the commit of %s has wrong digests or lengths",
+                    sink);
+        }
+    }
+
+    private static void checkJobEnd(SimulatedJob job, JobReport report) {
+        if (report.getState().equals(JobStates.FAILED)) {
+            require(
+                    job.hasFailureCause && !job.isCommitDecided,
+                    "a job without a fault of its own failed: %s",
+                    report.getFailure().getMessage());
+        }
+        require(
+                report.getState().equals(JobStates.COMPLETED) == job.isCommitDecided,
+                "state=%s of job_ended contradicts the commit decision",
+                report.getState());
+    }
+
+    private static void checkObjects(SimulatedStage stage, List<Long> objectIds) {
+        require(
+                objectIds.size() == stage.partitions.length,
+                "a record does not list one object per partition of %s",
+                stage);
+        for (SimulatedPartition partition : stage.partitions) {
+            checkObject(partition, objectIds.get(partition.partitionIndex));
+        }
+    }
+
+    private static void checkObject(SimulatedPartition partition, long objectId) {
+        PartitionContent content = partition.stage.objects.get(objectId);
+        require(
+                content != null
+                        && content.partition().equals(partition)
+                        && content.digest()
+                                == getCompletion(partition.stage)
+                                        .getDigests(partition.partitionIndex),
+                "a record lists an object for %s that is absent or has another digest",
+                partition);
+    }
+
+    private static StageCompleted getCompletion(SimulatedStage stage) {
+        if (stage.completion == null) {
+            throw new InvariantViolationException(
+                    "the output of %s was used before its stage_completed was committed", stage);
+        }
+        return stage.completion;
+    }
+
+    private static void require(boolean condition, String format, Object subject) {
+        if (!condition) {
+            throw new InvariantViolationException(format, subject);
+        }
+    }
+}

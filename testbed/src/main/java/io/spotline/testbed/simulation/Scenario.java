@@ -1,0 +1,60 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.testbed.trace.Trace;
+
+/**
+ * Everything that determines a simulation.
+ *
+ * @param trace in simulated seconds, that is, already divided by the time scale
+ * @param statistics what earlier nights taught the policy; the default instance for a cold start
+ */
+public record Scenario(
+        JobProfile job,
+        FleetProfile fleet,
+        StoreProfile store,
+        ControlProfile control,
+        double timeLimitSeconds,
+        PolicyKind policy,
+        Trace trace,
+        RevocationStatistics statistics,
+        long seed) {
+    public static final double FULL_SIZE_TIME_LIMIT_SECONDS = 8 * 3600;
+
+    /** Returns the failure-free run with the {@code lineage} policy and no history. */
+    public static Scenario createBaseline(
+            JobProfile job,
+            FleetProfile fleet,
+            StoreProfile store,
+            ControlProfile control,
+            double timeLimitSeconds) {
+        return new Scenario(
+                job,
+                fleet,
+                store,
+                control,
+                timeLimitSeconds,
+                PolicyKind.LINEAGE,
+                Trace.EMPTY,
+                RevocationStatistics.getDefaultInstance(),
+                1);
+    }
+
+    /** Returns the baseline of the full-size night. */
+    public static Scenario createFullSizeNight(StoreProfile store) {
+        return createBaseline(
+                JobProfile.createFullSizeNight(store.isShared()),
+                FleetProfile.FULL_SIZE,
+                store,
+                ControlProfile.FULL_SIZE,
+                FULL_SIZE_TIME_LIMIT_SECONDS);
+    }
+
+    /** Returns the same job and cluster on another night. */
+    public Scenario withNight(
+            PolicyKind policy, Trace trace, RevocationStatistics statistics, long seed) {
+        return new Scenario(
+                job, fleet, store, control, timeLimitSeconds, policy, trace, statistics, seed);
+    }
+}

@@ -1,0 +1,183 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.StageKey;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.testbed.trace.TraceEvent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** Holds the parts of one simulation, and applies submissions and faults to them. */
+final class SimulatedCluster {
+    /** The cluster starts before time 0, so that jobs are submitted to a running cluster. */
+    private static final double START_SECONDS = -10;
+
+    private static final double CLEANUP_TIMEOUT_SECONDS = 600;
+
+    final EventQueue clock = new EventQueue(START_SECONDS);
+    final FleetProfile fleet;
+    final ControlProfile control;
+    final SplittableRandom random;
+
+    /**
+     * Whether each worker has its own location tables. That models message delays, unreachable
+     * peers and corrupt files, but makes the cost of a task proportional to its input partitions.
+     */
+    final boolean hasPrivateTables;
+
+    final SimulatedStore store;
+    final Meter meter;
+    final Timeline timeline;
+    final InvariantChecker checker;
+    final SimulatedLeader leader;
+    final List<SimulatedWorker> workersWithEvents = new ArrayList<>();
+    int unfinishedJobCount;
+
+    /** Job and worker ids are 1 + an index into these lists. */
+    private final List<SimulatedJob> jobs = new ArrayList<>();
+
+    private final List<SimulatedWorker> workers = new ArrayList<>();
+    private final SimulatedWorker[] workersBySlot;
+
+    SimulatedCluster(
+            Scenario scenario,
+            boolean hasPrivateTables,
+            Function<SchedulerConfig, Scheduler> schedulerFactory) {
+        this.hasPrivateTables = hasPrivateTables;
+        fleet = scenario.fleet();
+        control = scenario.control();
+        random = new SplittableRandom(scenario.seed());
+        store = new SimulatedStore(clock, scenario.store(), fleet.linkBytesPerSecond());
+        meter = new Meter(clock, store);
+        timeline = new Timeline(this);
+        checker = new InvariantChecker(this);
+        leader = new SimulatedLeader(this, schedulerFactory);
+        workersBySlot = new SimulatedWorker[fleet.workerCount()];
+        if (!scenario.statistics().equals(RevocationStatistics.getDefaultInstance())) {
+            leader.submitRecord(MetadataRecord.newBuilder().setStatistics(scenario.statistics()));
+        }
+        clock.scheduleAfter(0, leader::electLeader);
+        for (int slotIndex = 0; slotIndex < workersBySlot.length; slotIndex++) {
+            startWorker(slotIndex, 0, 0);
+        }
+        clock.scheduleRepeatedly(control.quantumSeconds(), this::runQuantum);
+        clock.scheduleRepeatedly(1, () -> jobs.forEach(checker::checkStallReport));
+        scenario.trace().limitSlots(fleet.workerCount()).events().forEach(this::scheduleTraceEvent);
+    }
+
+    SimulatedJob submitJob(
+            double timeSeconds, JobProfile profile, PolicyKind policy, int minWorkerCount) {
+        SimulatedJob job = new SimulatedJob(jobs.size() + 1L, profile, policy, minWorkerCount);
+        jobs.add(job);
+        unfinishedJobCount++;
+        MetadataRecord.Builder record =
+                MetadataRecord.newBuilder().setJobId(job.jobId).setJobSubmitted(job.submission);
+        clock.scheduleAt(timeSeconds, () -> leader.submitRecord(record));
+        return job;
+    }
+
+    /** Returns whether every job has ended by {@code timeLimitSeconds}. */
+    boolean runJobs(double timeLimitSeconds) {
+        return clock.runUntil(() -> unfinishedJobCount == 0, timeLimitSeconds);
+    }
+
+    /** Runs until the workers have deleted the files of all jobs, which must have ended. */
+    void runCleanup() {
+        double limitSeconds = clock.getNowSeconds() + CLEANUP_TIMEOUT_SECONDS;
+        for (SimulatedWorker worker : List.copyOf(workers)) {
+            if (!clock.runUntil(worker::isIdleAndEmpty, limitSeconds)) {
+                throw new InvariantViolationException(
+                        "%s keeps a job or %d files after all jobs have ended",
+                        worker, worker.disk.getReplicas().size());
+            }
+        }
+    }
+
+    SimulatedJob getJob(long jobId) {
+        return jobs.get((int) jobId - 1);
+    }
+
+    SimulatedStage getStage(StageKey key) {
+        return getJob(key.getJobId()).stages.get(key.getStageIndex());
+    }
+
+    SimulatedPartition getPartition(PartitionKey key) {
+        return getJob(key.getJobId())
+                .stages
+                .get(key.getStageIndex())
+                .partitions[key.getPartitionIndex()];
+    }
+
+    SimulatedWorker getWorker(long workerId) {
+        return workers.get((int) workerId - 1);
+    }
+
+    /** Returns the slot's latest worker, which may be dead. */
+    SimulatedWorker getWorkerInSlot(int slotIndex) {
+        return workersBySlot[slotIndex];
+    }
+
+    List<SimulatedWorker> getLiveWorkers() {
+        return Arrays.stream(workersBySlot).filter(SimulatedWorker::isAlive).toList();
+    }
+
+    void scheduleTraceEvent(TraceEvent event) {
+        if (event.kind() == TraceEvent.Kind.REVOKE && event.value() > 0) {
+            clock.scheduleAt(
+                    Math.max(0, event.timeSeconds() - event.value()),
+                    () -> {
+                        checker.hasWorkerFault = true;
+                        getWorkerInSlot(event.target())
+                                .receiveNotice(event.timeSeconds() - clock.getNowSeconds());
+                    });
+        }
+        clock.scheduleAt(event.timeSeconds(), () -> applyTraceEvent(event));
+    }
+
+    private void applyTraceEvent(TraceEvent event) {
+        int target = event.target();
+        checker.hasWorkerFault |= event.kind().targetsSlot();
+        switch (event.kind()) {
+            case REVOKE -> getWorkerInSlot(target).stopProcess(control.detectionSeconds());
+            case RESTORE -> {
+                if (!getWorkerInSlot(target).isAlive()) {
+                    startWorker(target, fleet.startupSeconds(), fleet.warmupSeconds());
+                }
+            }
+            case PRICE -> {
+                meter.notePrice(target, event.value());
+                leader.submitRecord(
+                        MetadataRecord.newBuilder()
+                                .setPriceChanged(
+                                        PriceChanged.newBuilder()
+                                                .setPool(SimulatedWorker.formatPool(target))
+                                                .setPrice(event.value())));
+            }
+            case PAUSE -> getWorkerInSlot(target).pauseProcess(event.value());
+            case KILL_LEADER -> leader.killLeader();
+        }
+    }
+
+    private void startWorker(int slotIndex, double startupSeconds, double warmupSeconds) {
+        SimulatedWorker worker =
+                new SimulatedWorker(this, workers.size() + 1L, slotIndex, warmupSeconds);
+        workers.add(worker);
+        workersBySlot[slotIndex] = worker;
+        meter.noteWorkerCountChange(worker.getPoolIndex(), 1);
+        worker.scheduleAfter(startupSeconds, worker::connectToLeader);
+    }
+
+    private void runQuantum() {
+        workersWithEvents.forEach(SimulatedWorker::sendEvents);
+        workersWithEvents.clear();
+        leader.runScheduler();
+    }
+}

@@ -1,0 +1,77 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The true state of one partition and of the task that produces it. */
+final class SimulatedPartition {
+    private static final long RECORD_BYTES = 100;
+
+    final SimulatedStage stage;
+    final int partitionIndex;
+    final double taskSeconds;
+    final long storedBytes;
+    private final long rawBytes;
+
+    /** The head of the list of this partition's files on live workers. */
+    WorkerDisk.@Nullable Replica firstReplica;
+
+    long firstSuccessMicros = Long.MAX_VALUE;
+    boolean wasDeletedByLeader;
+
+    /** The next {@code remainingFailureCount} attempts fail with {@code failureKind}. */
+    int remainingFailureCount;
+
+    FailureKind failureKind = FailureKind.FAILURE_KIND_TRANSIENT;
+
+    SimulatedPartition(
+            SimulatedStage stage, int partitionIndex, double taskSeconds, double sizeShare) {
+        this.stage = stage;
+        this.partitionIndex = partitionIndex;
+        this.taskSeconds = taskSeconds;
+        storedBytes = (long) (stage.profile.storedBytes() * sizeShare);
+        rawBytes = (long) (stage.profile.rawBytes() * sizeShare);
+    }
+
+    boolean hasSucceeded() {
+        return firstSuccessMicros != Long.MAX_VALUE;
+    }
+
+    /** Returns the digest that attempt {@code attemptId} produces. */
+    long computeDigest(long attemptId) {
+        long identity = stage.job.jobId << 48 ^ (long) stage.stageIndex << 32 ^ partitionIndex;
+        return new SplittableRandom(identity).nextLong()
+                ^ (stage.isNondeterministic ? attemptId : 0);
+    }
+
+    PartitionKey createKey() {
+        return PartitionKey.newBuilder()
+                .setJobId(stage.job.jobId)
+                .setStageIndex(stage.stageIndex)
+                .setPartitionIndex(partitionIndex)
+                .build();
+    }
+
+    PartitionInfo.Builder createInfo() {
+        return PartitionInfo.newBuilder()
+                .setKey(createKey())
+                .setRecordCount(rawBytes / RECORD_BYTES)
+                .setRawBytes(rawBytes)
+                .setStoredBytes(storedBytes);
+    }
+
+    /** Call after a change to whether some worker can serve this partition. */
+    void refreshAvailability() {
+        for (int index = 0; index < stage.tables.size(); index++) {
+            stage.tables.get(index).refreshPartition(partitionIndex);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return stage + " partition " + partitionIndex;
+    }
+}

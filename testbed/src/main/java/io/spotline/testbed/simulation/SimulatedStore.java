@@ -1,0 +1,84 @@
+package io.spotline.testbed.simulation;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The object store's bandwidth, latency and outages. Objects belong to {@link SimulatedStage}. */
+final class SimulatedStore {
+    private static final double FAILURE_DELAY_SECONDS = 2;
+
+    /** One request of a worker. */
+    final class Request {
+        private final SimulatedWorker worker;
+        private final FairShareLink link;
+        private final Consumer<Boolean> onResult;
+        private FairShareLink.@Nullable Flow flow;
+        private boolean isCancelled;
+
+        private Request(SimulatedWorker worker, FairShareLink link, Consumer<Boolean> onResult) {
+            this.worker = worker;
+            this.link = link;
+            this.onResult = onResult;
+        }
+
+        /** Suppresses the result, and returns the bytes transferred so far. */
+        double cancelRequest() {
+            isCancelled = true;
+            return flow == null ? 0 : link.cancelFlow(flow);
+        }
+
+        private void startFlow(double byteCount) {
+            if (!isReachable()) {
+                worker.scheduleAfter(FAILURE_DELAY_SECONDS, () -> deliverResult(false));
+            } else if (!isCancelled) {
+                flow =
+                        link.startFlow(
+                                byteCount,
+                                () -> worker.runWhenResponsive(() -> deliverResult(isReachable())));
+            }
+        }
+
+        private void deliverResult(boolean isSuccess) {
+            if (!isCancelled) {
+                worker.noteStoreResult(isSuccess);
+                onResult.accept(isSuccess);
+            }
+        }
+    }
+
+    final StoreProfile profile;
+
+    /** Carries checkpoints and output. */
+    final FairShareLink mainLink;
+
+    /** Carries input; it is {@link #mainLink} in a shared profile. */
+    final FairShareLink inputLink;
+
+    /** The number of outages in progress. */
+    int outageCount;
+
+    SimulatedStore(EventQueue clock, StoreProfile profile, double maxRequestBytesPerSecond) {
+        this.profile = profile;
+        mainLink = new FairShareLink(clock, profile.bytesPerSecond(), maxRequestBytesPerSecond);
+        inputLink =
+                profile.isShared()
+                        ? mainLink
+                        : new FairShareLink(
+                                clock, profile.inputBytesPerSecond(), maxRequestBytesPerSecond);
+    }
+
+    boolean isReachable() {
+        return outageCount == 0;
+    }
+
+    /** {@code onResult} receives whether the request succeeded. */
+    Request startRequest(
+            SimulatedWorker worker,
+            FairShareLink link,
+            double byteCount,
+            Consumer<Boolean> onResult) {
+        Request request = new Request(worker, link, onResult);
+        worker.scheduleAfter(profile.latencySeconds(), () -> request.startFlow(byteCount));
+        return request;
+    }
+}

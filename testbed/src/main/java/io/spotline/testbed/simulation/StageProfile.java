@@ -1,0 +1,73 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
+import java.util.List;
+
+/**
+ * The size and cost of one stage. Byte counts and {@code computeSeconds} are sums over its tasks.
+ *
+ * @param sourceBytes bytes read from the store's input
+ * @param spread task times and partition sizes are uniform within this fraction of their mean
+ * @param slowestTaskSeconds if positive, the time of one of the tasks
+ */
+public record StageProfile(
+        String name,
+        List<StageInput> inputs,
+        OutputKind outputKind,
+        int taskCount,
+        double sourceBytes,
+        double rawBytes,
+        double storedBytes,
+        double computeSeconds,
+        double spread,
+        double slowestTaskSeconds) {
+
+    /** Returns whether no input determines the task count. */
+    boolean isSource() {
+        return inputs.stream()
+                .map(StageInput::getKind)
+                .noneMatch(
+                        kind ->
+                                kind == InputKind.INPUT_KIND_NARROW
+                                        || kind == InputKind.INPUT_KIND_SHUFFLE);
+    }
+
+    boolean isSink() {
+        return outputKind == OutputKind.OUTPUT_KIND_SINK;
+    }
+
+    Stage createStage() {
+        Stage.Builder stage =
+                Stage.newBuilder()
+                        .setName(name)
+                        .addOperatorNames(name)
+                        .addAllInputs(inputs)
+                        .setOutputKind(outputKind)
+                        .setFixedTaskCount(taskCount);
+        if (isSink()) {
+            stage.setOutputName(name).setFileSuffix(".tsv");
+        }
+        if (isSource()) {
+            Source.Builder source = stage.getSourceBuilder();
+            long taskBytes = (long) (sourceBytes / taskCount);
+            if (sourceBytes > 0) {
+                source.setGlob("s3://input/" + name + "/*");
+            }
+            for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+                SourceTask.Builder task = source.addTasksBuilder().setEstimatedBytes(taskBytes);
+                if (sourceBytes > 0) {
+                    task.addSplitsBuilder()
+                            .setUri("s3://input/" + name + "/" + taskIndex)
+                            .setObjectLength(taskBytes)
+                            .setEndOffset(taskBytes);
+                }
+            }
+        }
+        return stage.build();
+    }
+}

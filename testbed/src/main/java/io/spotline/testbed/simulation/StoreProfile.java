@@ -1,0 +1,21 @@
+package io.spotline.testbed.simulation;
+
+/**
+ * The object store.
+ *
+ * @param bytesPerSecond the cap of checkpoint and output traffic
+ * @param inputBytesPerSecond the cap of input reads, or 0 if they share the other cap
+ */
+public record StoreProfile(
+        double bytesPerSecond, double inputBytesPerSecond, double latencySeconds) {
+    public static final StoreProfile SPLIT = new StoreProfile(2e9, 20e9, 0.1);
+    public static final StoreProfile SHARED = new StoreProfile(2e9, 0, 0.1);
+
+    public boolean isShared() {
+        return inputBytesPerSecond == 0;
+    }
+
+    public String getName() {
+        return isShared() ? "shared" : "split";
+    }
+}

@@ -1,0 +1,122 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.testbed.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Simulates every combination of baseline scenario, trace source, policy and seed in parallel.
+ *
+ * @param baselines failure-free scenarios, one per store profile
+ */
+public record Sweep(
+        List<Scenario> baselines,
+        List<TraceSource> traces,
+        List<PolicyKind> policies,
+        List<Long> seeds,
+        History history,
+        Function<SchedulerConfig, Scheduler> schedulerFactory) {
+
+    /**
+     * Returns one summary per baseline, trace source and policy, in that order. {@code onRun} is
+     * called from several threads.
+     */
+    public List<SweepSummary> runSweep(int threadCount, Consumer<SweepRun> onRun) {
+        ExecutorService executor =
+                Executors.newFixedThreadPool(threadCount, Thread.ofPlatform().daemon().factory());
+        try {
+            List<List<CompletableFuture<SweepRun>>> groups = new ArrayList<>();
+            for (Scenario baseline : baselines) {
+                CompletableFuture<Measurements> baselineMeasurements =
+                        CompletableFuture.supplyAsync(() -> measureBaseline(baseline), executor);
+                for (TraceSource source : traces) {
+                    groups.addAll(
+                            startRuns(baseline, baselineMeasurements, source, executor, onRun));
+                }
+            }
+            return groups.stream()
+                    .map(group -> group.stream().map(CompletableFuture::join).toList())
+                    .map(SweepSummary::summarizeRuns)
+                    .toList();
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    /** Returns one list of runs per policy. */
+    private List<List<CompletableFuture<SweepRun>>> startRuns(
+            Scenario baseline,
+            CompletableFuture<Measurements> baselineMeasurements,
+            TraceSource source,
+            ExecutorService executor,
+            Consumer<SweepRun> onRun) {
+        CompletableFuture<RevocationStatistics> learnedStatistics =
+                CompletableFuture.supplyAsync(
+                        () -> history.computeStatistics(baseline, source, schedulerFactory),
+                        executor);
+        List<List<CompletableFuture<SweepRun>>> groups = new ArrayList<>();
+        for (PolicyKind policy : policies) {
+            List<CompletableFuture<SweepRun>> runs = new ArrayList<>();
+            for (long seed : seeds) {
+                Scenario night =
+                        baseline.withNight(policy, Trace.EMPTY, history.initialStatistics(), seed);
+                runs.add(
+                        learnedStatistics
+                                .thenApplyAsync(
+                                        statistics -> runNight(night, source, statistics), executor)
+                                .thenCombine(
+                                        baselineMeasurements,
+                                        (result, measurements) -> {
+                                            SweepRun run =
+                                                    SweepRun.compareWithBaseline(
+                                                            source.name(),
+                                                            night,
+                                                            result,
+                                                            measurements);
+                                            onRun.accept(run);
+                                            return run;
+                                        }));
+            }
+            groups.add(runs);
+        }
+        return groups;
+    }
+
+    private Measurements measureBaseline(Scenario baseline) {
+        SimulationResult result = new Simulation(baseline, schedulerFactory).runJob();
+        if (!result.isCompleted()) {
+            throw new IllegalArgumentException(
+                    "the failure-free baseline did not complete within timeLimitSeconds="
+                            + baseline.timeLimitSeconds());
+        }
+        return result.measurements();
+    }
+
+    private SimulationResult runNight(
+            Scenario night, TraceSource source, RevocationStatistics statistics) {
+        Trace trace = source.traceOfSeed().apply(night.seed());
+        Scenario scenario = night.withNight(night.policy(), trace, statistics, night.seed());
+        try {
+            return new Simulation(scenario, schedulerFactory).runJob();
+        } catch (RuntimeException e) {
+            throw new IllegalStateException(
+                    "store profile %s, trace %s, policy %s, seed %d: %s"
+                            .formatted(
+                                    night.store().getName(),
+                                    source.name(),
+                                    night.policy().getName(),
+                                    night.seed(),
+                                    e),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.spotline.testbed.simulation;
+
+/**
+ * One night of a sweep, relative to the failure-free {@code lineage} baseline.
+ *
+ * @param overhead billed worker-seconds divided by the baseline's
+ * @param bill price-weighted worker-seconds, plus coordinators at the on-demand price, divided by
+ *     the baseline's worker-seconds
+ */
+public record SweepRun(
+        String storeProfile,
+        String trace,
+        String policy,
+        long seed,
+        String state,
+        double overhead,
+        double bill,
+        Measurements measurements) {
+    /** Three coordinators per 800 workers; a smaller fleet pays the same share. */
+    private static final double COORDINATORS_PER_WORKER = 3.0 / 800;
+
+    static SweepRun compareWithBaseline(
+            String traceName, Scenario night, SimulationResult result, Measurements baseline) {
+        Measurements measurements = result.measurements();
+        double coordinatorSeconds =
+                COORDINATORS_PER_WORKER
+                        * Math.min(
+                                night.fleet().workerCount(), FleetProfile.FULL_SIZE.workerCount())
+                        * measurements.wallSeconds();
+        return new SweepRun(
+                night.store().getName(),
+                traceName,
+                night.policy().getName(),
+                night.seed(),
+                result.report().getState(),
+                measurements.billedWorkerSeconds() / baseline.billedWorkerSeconds(),
+                (measurements.priceWeightedWorkerSeconds() + coordinatorSeconds)
+                        / baseline.billedWorkerSeconds(),
+                measurements);
+    }
+}

@@ -1,0 +1,45 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.TaskSpec;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one attempt on a worker. */
+final class TaskAttempt {
+    enum Phase {
+        FETCHING,
+        /** The bytes have had time to arrive, but some partition is unavailable. */
+        BLOCKED,
+        WAITING_FOR_SLOT,
+        COMPUTING,
+        UPLOADING,
+        ENDED
+    }
+
+    final TaskSpec spec;
+    final SimulatedPartition partition;
+    final long sequenceNumber;
+    Phase phase = Phase.FETCHING;
+
+    /** Inputs before this index are complete. */
+    int inputIndex;
+
+    long fetchEndMicros;
+    long slotStartMicros;
+    long computeMicros;
+
+    /** Of the computation and the read of the source, the number that have not finished. */
+    int pendingStepCount;
+
+    FairShareLink.@Nullable Flow fetchFlow;
+    SimulatedStore.@Nullable Request storeRequest;
+
+    TaskAttempt(TaskSpec spec, SimulatedPartition partition, long sequenceNumber) {
+        this.spec = spec;
+        this.partition = partition;
+        this.sequenceNumber = sequenceNumber;
+    }
+
+    boolean needsInputs() {
+        return phase == Phase.FETCHING || phase == Phase.BLOCKED;
+    }
+}

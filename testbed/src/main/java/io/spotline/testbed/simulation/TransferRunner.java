@@ -1,0 +1,220 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one worker's copies, checkpoint uploads and restores. */
+final class TransferRunner {
+    /** The shortest time in which a transfer fails. */
+    private static final double REJECTION_SECONDS = 0.001;
+
+    private static final class ActiveTransfer {
+        final Transfer order;
+        final SimulatedPartition partition;
+        SimulatedStore.@Nullable Request storeRequest;
+        int pendingFlowCount;
+
+        ActiveTransfer(Transfer order, SimulatedPartition partition) {
+            this.order = order;
+            this.partition = partition;
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final SimulatedWorker worker;
+    private final FairShareLink inboundLink;
+    private final FairShareLink outboundLink;
+    private final Set<ActiveTransfer> transfers = new LinkedHashSet<>();
+
+    TransferRunner(SimulatedCluster cluster, SimulatedWorker worker) {
+        this.cluster = cluster;
+        this.worker = worker;
+        double bytesPerSecond = cluster.fleet.copyBytesPerSecond();
+        inboundLink = new FairShareLink(cluster.clock, bytesPerSecond, bytesPerSecond);
+        outboundLink = new FairShareLink(cluster.clock, bytesPerSecond, bytesPerSecond);
+    }
+
+    int getTransferCount() {
+        return transfers.size();
+    }
+
+    void startTransfer(Transfer order, SimulatedPartition partition) {
+        ActiveTransfer transfer = new ActiveTransfer(order, partition);
+        transfers.add(transfer);
+        switch (order.getKind()) {
+            case TRANSFER_KIND_COPY -> startCopy(transfer);
+            case TRANSFER_KIND_UPLOAD -> startUpload(transfer);
+            case TRANSFER_KIND_RESTORE -> startRestore(transfer);
+            case UNRECOGNIZED ->
+                    throw new InvariantViolationException("unknown kind in transfer %s", order);
+        }
+    }
+
+    /** Ends the transfers of the matching jobs without reporting them. */
+    void discardTransfers(Predicate<SimulatedJob> jobFilter) {
+        for (ActiveTransfer transfer : List.copyOf(transfers)) {
+            if (jobFilter.test(transfer.partition.stage.job)) {
+                transfers.remove(transfer);
+                endStoreRequest(transfer);
+            }
+        }
+    }
+
+    private void startCopy(ActiveTransfer transfer) {
+        SimulatedWorker source = cluster.getWorker(transfer.order.getSource().getWorkerId());
+        if (!worker.canReach(source)) {
+            failAfterTimeout(transfer, source);
+            return;
+        }
+        WorkerDisk.Replica replica = source.readReplica(transfer.partition);
+        if (replica == null || replica.content.digest() != transfer.order.getDigest()) {
+            rejectSource(transfer);
+            return;
+        }
+        double byteCount = (double) transfer.partition.storedBytes;
+        Runnable onFlowCompletion =
+                () -> {
+                    if (--transfer.pendingFlowCount == 0) {
+                        worker.runWhenResponsive(
+                                () -> finishCopy(transfer, source, replica.content));
+                    }
+                };
+        transfer.pendingFlowCount = 2;
+        inboundLink.startFlow(byteCount, onFlowCompletion);
+        source.transfers.outboundLink.startFlow(byteCount, onFlowCompletion);
+    }
+
+    private void finishCopy(
+            ActiveTransfer transfer, SimulatedWorker source, PartitionContent content) {
+        if (!worker.canReach(source)) {
+            failAfterTimeout(transfer, source);
+            return;
+        }
+        double byteCount = (double) transfer.partition.storedBytes;
+        double cpuSeconds = byteCount * cluster.fleet.copyCpuSecondsPerByte();
+        worker.tasks.chargeCpu(cpuSeconds / 2);
+        source.tasks.chargeCpu(cpuSeconds / 2);
+        cluster.meter.copiedBytes += byteCount;
+        storeReplica(transfer, content);
+    }
+
+    /** A request to a silent peer ends when the leader announces the loss, or times out as late. */
+    private void failAfterTimeout(ActiveTransfer transfer, SimulatedWorker source) {
+        double timeoutSeconds = cluster.control.detectionSeconds() - source.getSilentSeconds();
+        worker.scheduleAfter(
+                Math.max(REJECTION_SECONDS, timeoutSeconds),
+                () -> reportFailure(transfer, TransferOutcome.TRANSFER_OUTCOME_FAILED));
+    }
+
+    private void rejectSource(ActiveTransfer transfer) {
+        worker.scheduleAfter(
+                REJECTION_SECONDS,
+                () -> reportFailure(transfer, TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID));
+    }
+
+    private void startUpload(ActiveTransfer transfer) {
+        WorkerDisk.Replica replica = worker.readReplica(transfer.partition);
+        if (replica == null || replica.content.digest() != transfer.order.getDigest()) {
+            rejectSource(transfer);
+            return;
+        }
+        SimulatedStage stage = transfer.partition.stage;
+        long objectId = transfer.order.getTransferId();
+        cluster.meter.noteUploadStart(stage);
+        startStoreRequest(
+                transfer,
+                () -> {
+                    stage.objects.put(objectId, replica.content);
+                    replica.objectId = objectId;
+                    reportSuccess(transfer, replica.content.createInfo(objectId));
+                });
+    }
+
+    private void startRestore(ActiveTransfer transfer) {
+        SimulatedStage stage = transfer.partition.stage;
+        long objectId = transfer.order.getObjectId();
+        startStoreRequest(
+                transfer,
+                () -> {
+                    PartitionContent content = stage.objects.get(objectId);
+                    if (content == null
+                            || stage.corruptObjectIds.contains(objectId)
+                            || content.digest() != transfer.order.getDigest()) {
+                        rejectSource(transfer);
+                    } else {
+                        cluster.meter.restoredBytes += (double) transfer.partition.storedBytes;
+                        storeReplica(transfer, content);
+                    }
+                });
+    }
+
+    private void startStoreRequest(ActiveTransfer transfer, Runnable onSuccess) {
+        transfer.storeRequest =
+                cluster.store.startRequest(
+                        worker,
+                        cluster.store.mainLink,
+                        (double) transfer.partition.storedBytes,
+                        isSuccess -> {
+                            endStoreRequest(transfer);
+                            if (isSuccess) {
+                                onSuccess.run();
+                            } else {
+                                reportFailure(transfer, TransferOutcome.TRANSFER_OUTCOME_FAILED);
+                            }
+                        });
+    }
+
+    private void endStoreRequest(ActiveTransfer transfer) {
+        if (transfer.storeRequest == null) {
+            return;
+        }
+        double byteCount = transfer.storeRequest.cancelRequest();
+        transfer.storeRequest = null;
+        if (transfer.order.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+            cluster.meter.noteUploadEnd(transfer.partition.stage, byteCount);
+        }
+    }
+
+    private void storeReplica(ActiveTransfer transfer, PartitionContent content) {
+        if (!transfers.contains(transfer)) {
+            return;
+        }
+        if (worker.disk.addReplica(content, 0)) {
+            reportSuccess(transfer, content.createInfo(0));
+        } else {
+            reportFailure(transfer, TransferOutcome.TRANSFER_OUTCOME_FAILED);
+        }
+    }
+
+    private void reportSuccess(ActiveTransfer transfer, PartitionInfo info) {
+        reportOutcome(transfer, TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED, info);
+    }
+
+    private void reportFailure(ActiveTransfer transfer, TransferOutcome outcome) {
+        PartitionInfo info = PartitionInfo.newBuilder().setKey(transfer.order.getKey()).build();
+        reportOutcome(transfer, outcome, info);
+    }
+
+    private void reportOutcome(
+            ActiveTransfer transfer, TransferOutcome outcome, PartitionInfo info) {
+        if (transfers.remove(transfer)) {
+            worker.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setTransferFinished(
+                                    TransferFinished.newBuilder()
+                                            .setTransferId(transfer.order.getTransferId())
+                                            .setKind(transfer.order.getKind())
+                                            .setOutcome(outcome)
+                                            .setPartition(info)));
+        }
+    }
+}
