@@ -286,14 +286,15 @@ final class InvariantChecker {
     private static StageCompleted getCompletion(SimulatedStage stage) {
         if (stage.completion == null) {
             throw new InvariantViolationException(
-                    "the output of %s was used before its stage_completed was committed", stage);
+                    "the output of %s was used before its stage_completed was committed"
+                            .formatted(stage));
         }
         return stage.completion;
     }
 
     private static void require(boolean condition, String format, Object subject) {
         if (!condition) {
-            throw new InvariantViolationException(format, subject);
+            throw new InvariantViolationException(format.formatted(subject));
         }
     }
 }

@@ -4,7 +4,7 @@ package io.spotline.testbed.simulation;
 public final class InvariantViolationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    InvariantViolationException(String format, Object... arguments) {
-        super(format.formatted(arguments));
+    InvariantViolationException(String message) {
+        super(message);
     }
 }

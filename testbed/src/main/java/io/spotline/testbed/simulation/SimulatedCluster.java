@@ -95,8 +95,8 @@ final class SimulatedCluster {
         for (SimulatedWorker worker : List.copyOf(workers)) {
             if (!clock.runUntil(worker::isIdleAndEmpty, limitSeconds)) {
                 throw new InvariantViolationException(
-                        "%s keeps a job or %d files after all jobs have ended",
-                        worker, worker.disk.getReplicas().size());
+                        "%s keeps a job or %d files after all jobs have ended"
+                                .formatted(worker, worker.disk.getReplicas().size()));
             }
         }
     }

@@ -205,7 +205,7 @@ final class SimulatedLeader {
         Connection connection = connections.get(workerId);
         if (connection == null) {
             throw new InvariantViolationException(
-                    "a message was sent to worker %d, which is not registered", workerId);
+                    "a message was sent to worker %d, which is not registered".formatted(workerId));
         }
         if (!cluster.hasPrivateTables && !connection.worker.isResponsive()) {
             // Applied now, a shared table ignores these updates when a paused worker resumes.

@@ -269,7 +269,8 @@ final class SimulatedWorker {
         }
         if (message.getReleased()) {
             if (!isDraining) {
-                throw new InvariantViolationException("%s was released without a notice", this);
+                throw new InvariantViolationException(
+                        "%s was released without a notice".formatted(this));
             }
             stopProcess(0);
         }
@@ -279,7 +280,8 @@ final class SimulatedWorker {
         SimulatedPartition partition = cluster.getPartition(key);
         if (!startedJobs.contains(partition.stage.job)) {
             throw new InvariantViolationException(
-                    "%s received a task or transfer for %s before JobStart", this, partition);
+                    "%s received a task or transfer for %s before JobStart"
+                            .formatted(this, partition));
         }
         return partition;
     }

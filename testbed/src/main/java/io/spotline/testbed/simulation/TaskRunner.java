@@ -61,7 +61,7 @@ final class TaskRunner {
         TaskAttempt attempt = new TaskAttempt(spec, partition, nextSequenceNumber++);
         if (attempts.put(spec.getAttemptId(), attempt) != null) {
             throw new InvariantViolationException(
-                    "%s received attempt_id=%d twice", worker, spec.getAttemptId());
+                    "%s received attempt_id=%d twice".formatted(worker, spec.getAttemptId()));
         }
         double byteCount = 0;
         for (int inputIndex = 0; inputIndex < spec.getInputsCount(); inputIndex++) {

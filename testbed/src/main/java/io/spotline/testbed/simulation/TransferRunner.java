@@ -55,7 +55,8 @@ final class TransferRunner {
             case TRANSFER_KIND_UPLOAD -> startUpload(transfer);
             case TRANSFER_KIND_RESTORE -> startRestore(transfer);
             case UNRECOGNIZED ->
-                    throw new InvariantViolationException("unknown kind in transfer %s", order);
+                    throw new InvariantViolationException(
+                            "unknown kind in transfer %s".formatted(order));
         }
     }
 

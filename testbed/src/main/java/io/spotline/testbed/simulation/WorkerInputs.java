@@ -30,7 +30,7 @@ final class WorkerInputs {
         LocationTable table = tables.get(stage);
         if (table == null) {
             throw new InvariantViolationException(
-                    "%s has a task that reads %s, but no location table", worker, stage);
+                    "%s has a task that reads %s, but no location table".formatted(worker, stage));
         }
         return table;
     }
@@ -41,7 +41,7 @@ final class WorkerInputs {
         if (table == null) {
             if (update.getPartitionIndexesCount() > 0) {
                 throw new InvariantViolationException(
-                        "%s received a delta of %s before a full table", worker, stage);
+                        "%s received a delta of %s before a full table".formatted(worker, stage));
             }
             table =
                     cluster.hasPrivateTables || stage.tables.isEmpty()
