@@ -50,7 +50,12 @@ public final class OutputLayout {
             return StorageUris.joinUri(outputUri, S3_ATTEMPTS_DIRECTORY + "/" + jobName);
         }
         Path outputDirectory = StorageUris.getPath(outputUri);
-        return StorageUris.formatFileUri(outputDirectory.resolveSibling(".spotline-" + jobName));
+        String outputHash =
+                HexFormat.of()
+                        .toHexDigits(
+                                StorageUris.getFileName(outputDirectory.toString()).hashCode());
+        return StorageUris.formatFileUri(
+                outputDirectory.resolveSibling(".spotline-" + jobName + "-" + outputHash));
     }
 
     public static String getManifestUri(String outputUri) {

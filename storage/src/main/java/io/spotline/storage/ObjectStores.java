@@ -1,0 +1,108 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Creates stores that serve both S3 and file URIs. The S3 client is created at its first use. */
+public final class ObjectStores {
+    private ObjectStores() {}
+
+    /** Returns a store that takes its S3 settings from the standard AWS configuration. */
+    public static ObjectStore createDefault() {
+        return createStore(S3Config.createDefault());
+    }
+
+    public static ObjectStore createStore(S3Config s3Config) {
+        return new RoutingStore(s3Config);
+    }
+
+    private static final class RoutingStore implements ObjectStore {
+        private final ObjectStore directoryStore = new DirectoryObjectStore();
+        private final S3Config s3Config;
+        private @Nullable ObjectStore s3Store;
+
+        RoutingStore(S3Config s3Config) {
+            this.s3Config = s3Config;
+        }
+
+        private ObjectStore selectStore(String uri) throws IOException {
+            return StorageUris.isS3Uri(uri) ? getS3Store(uri) : directoryStore;
+        }
+
+        private synchronized ObjectStore getS3Store(String uri) throws IOException {
+            if (s3Store == null) {
+                s3Store = new S3ObjectStore(S3Clients.createClient(s3Config, uri), s3Config);
+            }
+            return s3Store;
+        }
+
+        @Override
+        public Optional<ObjectInfo> findObject(String uri) throws IOException {
+            return selectStore(uri).findObject(uri);
+        }
+
+        @Override
+        public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
+                throws IOException {
+            return selectStore(prefix).listPage(prefix, recursive, token);
+        }
+
+        @Override
+        public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
+                throws IOException {
+            return selectStore(object.uri()).openRange(object, startOffset, endOffset);
+        }
+
+        @Override
+        public void putBytes(String uri, byte[] content) throws IOException {
+            selectStore(uri).putBytes(uri, content);
+        }
+
+        @Override
+        public void putFile(String uri, Path file) throws IOException {
+            selectStore(uri).putFile(uri, file);
+        }
+
+        @Override
+        public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+            return selectStore(uri).putIfAbsent(uri, content);
+        }
+
+        @Override
+        public void deleteObjects(Collection<String> uris) throws IOException {
+            directoryStore.deleteObjects(
+                    uris.stream().filter(uri -> !StorageUris.isS3Uri(uri)).toList());
+            List<String> s3Uris = uris.stream().filter(StorageUris::isS3Uri).toList();
+            if (!s3Uris.isEmpty()) {
+                getS3Store(s3Uris.getFirst()).deleteObjects(s3Uris);
+            }
+        }
+
+        @Override
+        public void deleteVersion(ObjectInfo object) throws IOException {
+            selectStore(object.uri()).deleteVersion(object);
+        }
+
+        @Override
+        public void deletePrefix(String directoryUri) throws IOException {
+            selectStore(directoryUri).deletePrefix(directoryUri);
+        }
+
+        @Override
+        public void abortUploads(String directoryUri) throws IOException {
+            selectStore(directoryUri).abortUploads(directoryUri);
+        }
+
+        @Override
+        public synchronized void close() {
+            if (s3Store != null) {
+                s3Store.close();
+            }
+        }
+    }
+}

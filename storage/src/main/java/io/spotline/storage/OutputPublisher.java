@@ -1,0 +1,226 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Publishes all outputs of a job in one atomic step, and deletes the attempts that remain.
+ *
+ * <p>Every method is idempotent, and any number of current and former leaders may call them at
+ * once. docs/storage.md describes the protocol.
+ */
+public final class OutputPublisher {
+    private final ObjectStore store;
+
+    public OutputPublisher(ObjectStore store) {
+        this.store = store;
+    }
+
+    /**
+     * Returns whether {@code outputUri} holds data, in which case a submission must be refused. An
+     * empty directory and the attempts of unpublished jobs do not count.
+     *
+     * @throws StorageException if no output could be published there, as in an absent bucket
+     */
+    public boolean isOutputPresent(String outputUri) throws IOException {
+        if (!StorageUris.isS3Uri(outputUri)) {
+            Path directory = StorageUris.getPath(outputUri);
+            if (LocalFiles.hasContent(directory)) {
+                return true;
+            }
+            checkRenameTarget(outputUri, directory);
+            return false;
+        }
+        String prefix = StorageUris.joinUri(outputUri, "");
+        String attemptsPrefix = prefix + OutputLayout.S3_ATTEMPTS_DIRECTORY + "/";
+        ListPage page = store.listPage(prefix, false, null);
+        // The S3 console represents an empty directory as an object named like the prefix.
+        return page.objects().stream().anyMatch(object -> !object.uri().equals(prefix))
+                || page.directoryUris().stream().anyMatch(uri -> !uri.equals(attemptsPrefix))
+                || store.findObject(outputUri).filter(_ -> !outputUri.equals(prefix)).isPresent();
+    }
+
+    /**
+     * Makes exactly the files of {@code commit} visible, or returns if they already are.
+     *
+     * @throws OutputConflictException if the output URI holds something else
+     * @throws ObjectNotFoundException if a listed part is absent
+     * @throws ObjectChangedException if a listed part has another length
+     * @throws StoreUnavailableException if the outcome is unknown; call again
+     */
+    public void publishOutput(OutputCommit commit) throws IOException {
+        if (StorageUris.isS3Uri(commit.outputUri())) {
+            publishManifest(commit);
+        } else {
+            publishDirectory(commit);
+        }
+    }
+
+    /**
+     * Deletes the job's attempts, except those that its published output consists of. Call it only
+     * after {@link #publishOutput} has returned, or once the job's failure or cancellation is
+     * replicated. A later call also removes what a stale worker has written since.
+     */
+    public void deleteUnpublishedAttempts(String outputUri, long jobId) throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(outputUri, jobId);
+        if (!StorageUris.isS3Uri(outputUri)) {
+            deleteAttemptsDirectory(StorageUris.getPath(attemptsUri));
+            return;
+        }
+        store.abortUploads(attemptsUri);
+        Set<String> unpublishedUris = new HashSet<>(listLengths(attemptsUri).keySet());
+        OutputManifest.findManifest(store, outputUri)
+                .filter(manifest -> manifest.jobId().equals(HexFormat.of().toHexDigits(jobId)))
+                .stream()
+                .flatMap(manifest -> manifest.files().stream())
+                .forEach(
+                        file ->
+                                unpublishedUris.remove(
+                                        StorageUris.joinUri(outputUri, file.object())));
+        store.deleteObjects(unpublishedUris);
+    }
+
+    private void publishManifest(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
+        String manifestUri = OutputLayout.getManifestUri(outputUri);
+        OutputManifest manifest = OutputManifest.createManifest(commit, outputUri);
+        if (!isPublished(outputUri, manifest)) {
+            checkParts(commit, manifest, outputUri);
+            if (!store.putIfAbsent(manifestUri, manifest.encodeJson())
+                    && !isPublished(outputUri, manifest)) {
+                throw new OutputConflictException(outputUri, manifestUri + " has another origin");
+            }
+        }
+        // While this process was paused before its PUT, another leader may have published the
+        // output and a user deleted it. Then the manifest lists absent parts and is withdrawn.
+        try {
+            checkParts(commit, manifest, outputUri);
+        } catch (ObjectNotFoundException e) {
+            Optional<ObjectInfo> version = store.findObject(manifestUri);
+            if (version.isPresent() && isPublished(outputUri, manifest)) {
+                store.deleteVersion(version.get());
+            }
+            throw e;
+        }
+    }
+
+    private void publishDirectory(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
+        Path outputDirectory = StorageUris.getPath(outputUri);
+        String attemptsUri = OutputLayout.getAttemptsUri(outputUri, commit.jobId());
+        Path attemptsDirectory = StorageUris.getPath(attemptsUri);
+        OutputManifest manifest = OutputManifest.createManifest(commit, attemptsUri);
+        try {
+            if (!isPublished(outputUri, manifest)) {
+                checkParts(commit, manifest, attemptsUri);
+                // Links, not renames: the attempts stay complete for a concurrent or later leader.
+                try (var staging = new StagingDirectory(attemptsDirectory, manifest)) {
+                    for (OutputManifest.Entry file : manifest.files()) {
+                        Files.createLink(
+                                staging.resolveFile(file),
+                                attemptsDirectory.resolve(file.object()));
+                    }
+                    staging.publishTo(outputDirectory);
+                }
+            }
+        } catch (IOException e) {
+            // The order matters: another leader can publish between the two checks.
+            boolean hasContent = LocalFiles.hasContent(outputDirectory);
+            if (!isPublished(outputUri, manifest)) {
+                throw hasContent
+                        ? new OutputConflictException(outputUri, "it is not an empty directory")
+                        : e;
+            }
+        }
+        // The leader that renamed may have stopped before its own fsync.
+        LocalFiles.syncPath(LocalFiles.getParent(outputDirectory.toRealPath()));
+    }
+
+    /** Returns false if there is no manifest, and throws if there is one of another commit. */
+    private boolean isPublished(String outputUri, OutputManifest expected) throws IOException {
+        Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
+        if (manifest.isPresent() && !manifest.get().commitId().equals(expected.commitId())) {
+            throw new OutputConflictException(
+                    outputUri,
+                    "it holds commit "
+                            + manifest.get().commitId()
+                            + " of job "
+                            + manifest.get().jobId());
+        }
+        return manifest.isPresent();
+    }
+
+    private void checkParts(OutputCommit commit, OutputManifest manifest, String baseUri)
+            throws IOException {
+        Map<String, Long> lengthsByUri =
+                listLengths(OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()));
+        for (OutputManifest.Entry file : manifest.files()) {
+            String uri = StorageUris.joinUri(baseUri, file.object());
+            // Listings of some S3-compatible servers lag behind writes.
+            Long listedLength = lengthsByUri.get(uri);
+            long length = listedLength == null ? store.headObject(uri).length() : listedLength;
+            if (length != file.length()) {
+                throw new ObjectChangedException(uri, null);
+            }
+        }
+    }
+
+    private Map<String, Long> listLengths(String directoryUri) throws IOException {
+        Map<String, Long> lengthsByUri = new HashMap<>();
+        for (ObjectInfo object : store.listObjects(directoryUri + "/")) {
+            lengthsByUri.put(object.uri(), object.length());
+        }
+        return lengthsByUri;
+    }
+
+    /** Moves the directory away first, so that no partly deleted staging directory is renamed. */
+    private static void deleteAttemptsDirectory(Path attemptsDirectory) throws IOException {
+        String deletedPrefix = attemptsDirectory + "-deleted-";
+        try {
+            Files.move(
+                    attemptsDirectory,
+                    Path.of(deletedPrefix + UUID.randomUUID()),
+                    StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException _) {
+            // An earlier call has moved it, and may have stopped before deleting it.
+        }
+        for (Path sibling : LocalFiles.listChildren(LocalFiles.getParent(attemptsDirectory))) {
+            if (sibling.toString().startsWith(deletedPrefix)) {
+                LocalFiles.deleteTree(sibling);
+            }
+        }
+    }
+
+    private static void checkRenameTarget(String outputUri, Path directory) throws IOException {
+        Path ancestor = LocalFiles.findExistingAncestor(LocalFiles.getParent(directory));
+        if (!Files.isDirectory(ancestor) || !Files.isWritable(ancestor)) {
+            throw new StorageException(
+                    outputUri,
+                    "cannot create output "
+                            + outputUri
+                            + ": "
+                            + ancestor
+                            + " is not a writable directory",
+                    null);
+        }
+        if (Files.exists(directory)
+                && !Files.getFileStore(directory).equals(Files.getFileStore(ancestor))) {
+            throw new StorageException(
+                    outputUri,
+                    "output "
+                            + outputUri
+                            + " is on another file system than its parent, so it cannot be published by a rename; use a subdirectory of it",
+                    null);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.spotline.storage;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads a committed output through its manifest. */
+public final class OutputReader {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final ObjectStore store;
+
+    public OutputReader(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Throws {@link ObjectNotFoundException} if no output is committed at {@code outputUri}. */
+    public OutputManifest readManifest(String outputUri) throws IOException {
+        return OutputManifest.findManifest(store, outputUri)
+                .orElseThrow(
+                        () ->
+                                new ObjectNotFoundException(
+                                        OutputLayout.getManifestUri(outputUri), null));
+    }
+
+    /**
+     * Downloads an output and verifies its digests. {@code directory} appears complete or not at
+     * all, with the same layout as an output that was written to a directory.
+     *
+     * @throws OutputConflictException unless {@code directory} is absent or empty
+     */
+    public OutputManifest downloadOutput(String outputUri, Path directory) throws IOException {
+        Path target = StagingDirectory.resolveTarget(directory.toAbsolutePath().normalize());
+        if (LocalFiles.hasContent(target)) {
+            throw new OutputConflictException(
+                    StorageUris.formatFileUri(directory), "it is not an empty directory");
+        }
+        OutputManifest manifest = readManifest(outputUri);
+        Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest, "");
+        try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest)) {
+            ParallelTransfers.transferAll(
+                    manifest.files(),
+                    file ->
+                            downloadPart(
+                                    Objects.requireNonNull(objectsByPath.get(file.path())),
+                                    file.xxh3(),
+                                    staging.resolveFile(file)));
+            staging.publishTo(target);
+        }
+        return manifest;
+    }
+
+    /** Returns the objects of the files whose paths start with {@code pathPrefix}, by path. */
+    Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest, String pathPrefix)
+            throws IOException {
+        Map<String, ObjectInfo> objectsByUri = new HashMap<>();
+        for (ObjectInfo object : store.listObjects(StorageUris.joinUri(outputUri, ""))) {
+            objectsByUri.put(object.uri(), object);
+        }
+        Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
+        for (OutputManifest.Entry file : manifest.files()) {
+            if (file.path().startsWith(pathPrefix)) {
+                String uri = StorageUris.joinUri(outputUri, file.object());
+                ObjectInfo object = objectsByUri.get(uri);
+                if (object == null || object.length() != file.length()) {
+                    throw new StorageException(
+                            uri,
+                            "output "
+                                    + outputUri
+                                    + " is damaged: "
+                                    + uri
+                                    + " is absent or does not have length="
+                                    + file.length(),
+                            null);
+                }
+                objectsByPath.put(file.path(), object);
+            }
+        }
+        return objectsByPath;
+    }
+
+    private void downloadPart(ObjectInfo object, String expectedDigest, Path file)
+            throws IOException {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (InputStream input = store.openObject(object, 0);
+                OutputStream output = Files.newOutputStream(file)) {
+            for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
+                hash.putBytes(buffer, 0, byteCount);
+                output.write(buffer, 0, byteCount);
+            }
+        }
+        String digest = HexFormat.of().toHexDigits(hash.getAsLong());
+        if (!digest.equals(expectedDigest)) {
+            throw new StorageException(
+                    object.uri(),
+                    object.uri() + " is corrupt: xxh3=" + digest + ", expected " + expectedDigest,
+                    null);
+        }
+        LocalFiles.syncPath(file);
+    }
+}

@@ -1,0 +1,277 @@
+package io.spotline.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Serves S3 URIs. */
+final class S3ObjectStore implements ObjectStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
+    private static final int MAX_DELETE_KEY_COUNT = 1_000;
+
+    private final S3Client client;
+    private final S3Requests requests;
+    private final S3Uploader uploader;
+
+    S3ObjectStore(S3Client client, S3Config config) {
+        this.client = client;
+        this.requests = new S3Requests(client, config);
+        this.uploader = new S3Uploader(client, requests, config.partBytes());
+    }
+
+    @Override
+    public Optional<ObjectInfo> findObject(String uri) throws IOException {
+        String bucket = StorageUris.getBucket(uri);
+        String key = StorageUris.getKey(uri);
+        if (key.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            var response =
+                    requests.sendWithRetries(
+                            uri, _ -> client.headObject(head -> head.bucket(bucket).key(key)));
+            return Optional.of(
+                    new ObjectInfo(uri, response.contentLength(), quoteEtag(response.eTag())));
+        } catch (ObjectNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
+            throws IOException {
+        String bucketUri = "s3://" + StorageUris.getBucket(prefix) + "/";
+        ListObjectsV2Request request =
+                ListObjectsV2Request.builder()
+                        .bucket(StorageUris.getBucket(prefix))
+                        .prefix(StorageUris.getKey(prefix))
+                        .delimiter(recursive ? null : "/")
+                        .encodingType(EncodingType.URL)
+                        .continuationToken(token)
+                        .build();
+        ListObjectsV2Response response =
+                requests.sendWithRetries(prefix, _ -> client.listObjectsV2(request));
+        return new ListPage(
+                response.contents().stream()
+                        .map(
+                                entry ->
+                                        new ObjectInfo(
+                                                bucketUri + entry.key(),
+                                                entry.size(),
+                                                quoteEtag(entry.eTag())))
+                        .toList(),
+                response.commonPrefixes().stream()
+                        .map(entry -> bucketUri + entry.prefix())
+                        .toList(),
+                Boolean.TRUE.equals(response.isTruncated())
+                        ? Objects.requireNonNull(response.nextContinuationToken())
+                        : null);
+    }
+
+    @Override
+    public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
+            throws IOException {
+        Objects.checkFromToIndex(startOffset, endOffset, object.length());
+        // An empty range sends no GET that could detect a change.
+        if (startOffset == endOffset && !findObject(object.uri()).equals(Optional.of(object))) {
+            throw new ObjectChangedException(object.uri(), null);
+        }
+        return new S3ObjectStream(client, requests, object, startOffset, endOffset);
+    }
+
+    @Override
+    public void putBytes(String uri, byte[] content) throws IOException {
+        var body = S3Uploader.Body.wrapBytes(content);
+        requests.sendWithRetries(uri, progress -> uploader.sendPut(uri, body, null, progress));
+    }
+
+    @Override
+    public void putFile(String uri, Path file) throws IOException {
+        uploader.putFile(uri, file);
+    }
+
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+        var body = S3Uploader.Body.wrapBytes(content);
+        return requests.sendWithRetries(
+                uri,
+                progress -> {
+                    try {
+                        uploader.sendPut(uri, body, "*", progress);
+                        return true;
+                    } catch (SdkException | UncheckedIOException e) {
+                        if (e instanceof S3Exception refusal
+                                && refusal.statusCode() != 409
+                                && refusal.statusCode() != 412) {
+                            throw e;
+                        }
+                        // The existing object may come from an attempt whose reply was lost.
+                        return compareContent(uri, content, e);
+                    }
+                });
+    }
+
+    private boolean compareContent(String uri, byte[] content, Exception putFailure)
+            throws IOException {
+        String bucket = StorageUris.getBucket(uri);
+        String key = StorageUris.getKey(uri);
+        try (var response = client.getObject(get -> get.bucket(bucket).key(key))) {
+            if (response.response().contentLength() != content.length) {
+                return false;
+            }
+            byte[] storedContent = response.readAllBytes();
+            if (storedContent.length != content.length) {
+                throw new EOFException("the response ended at offset=" + storedContent.length);
+            }
+            return Arrays.equals(storedContent, content);
+        } catch (S3Exception e) {
+            if (e.statusCode() == 404) {
+                throw new IOException("the conditional PUT failed: " + putFailure, putFailure);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void deleteObjects(Collection<String> uris) throws IOException {
+        Map<String, List<String>> urisByBucket =
+                uris.stream().collect(Collectors.groupingBy(StorageUris::getBucket));
+        for (List<String> bucketUris : urisByBucket.values()) {
+            for (List<String> batch :
+                    bucketUris.stream()
+                            .gather(Gatherers.windowFixed(MAX_DELETE_KEY_COUNT))
+                            .toList()) {
+                requests.sendWithRetries(batch.getFirst(), _ -> sendDelete(batch));
+            }
+        }
+    }
+
+    private Object sendDelete(List<String> uris) throws IOException {
+        String bucket = StorageUris.getBucket(uris.getFirst());
+        if (uris.size() == 1) {
+            return client.deleteObject(
+                    delete -> delete.bucket(bucket).key(StorageUris.getKey(uris.getFirst())));
+        }
+        List<ObjectIdentifier> keys =
+                uris.stream()
+                        .map(uri -> ObjectIdentifier.builder().key(StorageUris.getKey(uri)).build())
+                        .toList();
+        var response =
+                client.deleteObjects(
+                        DeleteObjectsRequest.builder()
+                                .bucket(bucket)
+                                .delete(delete -> delete.objects(keys).quiet(true))
+                                .build());
+        // S3 reports the failure of single keys in a response with status 200.
+        if (!response.errors().isEmpty()) {
+            S3Error error = response.errors().getFirst();
+            String uri = "s3://" + bucket + "/" + error.key();
+            IOException failure = new IOException("cannot delete " + uri + ": " + error.code());
+            throw "AccessDenied".equals(error.code())
+                    ? new StoreAccessDeniedException(uri, failure)
+                    : failure;
+        }
+        return response;
+    }
+
+    @Override
+    public void deleteVersion(ObjectInfo object) throws IOException {
+        // Some S3-compatible servers ignore If-Match on DELETE.
+        if (!findObject(object.uri()).equals(Optional.of(object))) {
+            return;
+        }
+        String bucket = StorageUris.getBucket(object.uri());
+        String key = StorageUris.getKey(object.uri());
+        requests.sendWithRetries(
+                object.uri(),
+                _ -> {
+                    try {
+                        client.deleteObject(
+                                delete -> delete.bucket(bucket).key(key).ifMatch(object.etag()));
+                        return true;
+                    } catch (S3Exception e) {
+                        if (e.statusCode() != 404 && e.statusCode() != 412) {
+                            throw e;
+                        }
+                        return false;
+                    }
+                });
+    }
+
+    @Override
+    public void deletePrefix(String directoryUri) throws IOException {
+        // Uploads go first, so that none is completed after the listing.
+        abortUploads(directoryUri);
+        String prefix = StorageUris.joinUri(directoryUri, "");
+        String token = null;
+        do {
+            ListPage page = listPage(prefix, true, token);
+            deleteObjects(page.objects().stream().map(ObjectInfo::uri).toList());
+            token = page.nextToken();
+        } while (token != null);
+    }
+
+    @Override
+    public void abortUploads(String directoryUri) throws IOException {
+        String bucket = StorageUris.getBucket(directoryUri);
+        var requestBuilder =
+                ListMultipartUploadsRequest.builder()
+                        .bucket(bucket)
+                        .prefix(StorageUris.getKey(StorageUris.joinUri(directoryUri, "")));
+        try {
+            ListMultipartUploadsResponse page;
+            do {
+                ListMultipartUploadsRequest request = requestBuilder.build();
+                page =
+                        requests.sendWithRetries(
+                                directoryUri, _ -> client.listMultipartUploads(request));
+                for (MultipartUpload upload : page.uploads()) {
+                    requests.sendWithRetries(
+                            directoryUri,
+                            _ -> uploader.sendAbort(bucket, upload.key(), upload.uploadId()));
+                }
+                requestBuilder
+                        .keyMarker(page.nextKeyMarker())
+                        .uploadIdMarker(page.nextUploadIdMarker());
+            } while (Boolean.TRUE.equals(page.isTruncated()));
+        } catch (StoreAccessDeniedException e) {
+            // These calls need their own permissions, and their absence must not keep objects.
+            LOGGER.warn("Cannot abort unfinished uploads: {}", e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    /** Some servers omit the quotes in listings but not in headers. */
+    static String quoteEtag(String etag) {
+        return etag.startsWith("\"") ? etag : '"' + etag + '"';
+    }
+}

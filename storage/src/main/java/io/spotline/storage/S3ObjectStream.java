@@ -1,0 +1,139 @@
+package io.spotline.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Reads a pinned range with one GET, and with another from the current offset after an error. */
+final class S3ObjectStream extends RangeInputStream {
+    /**
+     * The outcome of one attempt.
+     *
+     * @param response null if it has failed after {@code byteCount} bytes
+     */
+    private record Chunk(
+            byte[] buffer,
+            int byteCount,
+            @Nullable ResponseInputStream<GetObjectResponse> response) {}
+
+    private final S3Client client;
+    private final S3Requests requests;
+
+    // An attempt takes the previous chunk's buffer and response for itself, so an attempt that was
+    // abandoned after a timeout shares nothing with its successors.
+    private final AtomicReference<@Nullable Chunk> lastChunk = new AtomicReference<>();
+
+    private volatile boolean isClosed;
+
+    S3ObjectStream(
+            S3Client client,
+            S3Requests requests,
+            ObjectInfo object,
+            long startOffset,
+            long endOffset) {
+        super(object, startOffset, endOffset);
+        this.client = client;
+        this.requests = requests;
+    }
+
+    @Override
+    int readAt(long objectOffset, byte[] buffer, int offset, int length) throws IOException {
+        if (isClosed) {
+            throw new IOException("the stream of " + object.uri() + " is closed");
+        }
+        var previousChunk = new AtomicReference<@Nullable Chunk>(lastChunk.getAndSet(null));
+        Chunk chunk =
+                requests.sendWithRetries(
+                        object.uri(),
+                        progress ->
+                                readChunk(
+                                        previousChunk.getAndSet(null),
+                                        objectOffset,
+                                        length,
+                                        progress));
+        System.arraycopy(chunk.buffer(), 0, buffer, offset, chunk.byteCount());
+        lastChunk.set(chunk);
+        if (isClosed) {
+            close();
+        }
+        return chunk.byteCount();
+    }
+
+    private Chunk readChunk(
+            @Nullable Chunk previous, long objectOffset, int length, S3Requests.Progress progress)
+            throws IOException {
+        var response = previous == null ? null : previous.response();
+        if (response == null) {
+            response = sendGet(objectOffset);
+        }
+        byte[] buffer = previous == null ? new byte[length] : previous.buffer();
+        int byteCount = 0;
+        try {
+            while (byteCount < length) {
+                progress.recordActivity();
+                int readCount = response.read(buffer, byteCount, length - byteCount);
+                if (readCount < 0) {
+                    throw new EOFException(
+                            "the response ended at offset=" + (objectOffset + byteCount));
+                }
+                byteCount += readCount;
+            }
+            return new Chunk(buffer, byteCount, response);
+        } catch (IOException | RuntimeException e) {
+            response.close();
+            if (byteCount == 0) {
+                throw e;
+            }
+            return new Chunk(buffer, byteCount, null);
+        }
+    }
+
+    private ResponseInputStream<GetObjectResponse> sendGet(long offset) throws IOException {
+        String range = offset + "-" + (endOffset - 1);
+        ResponseInputStream<GetObjectResponse> response;
+        try {
+            response =
+                    client.getObject(
+                            GetObjectRequest.builder()
+                                    .bucket(StorageUris.getBucket(object.uri()))
+                                    .key(StorageUris.getKey(object.uri()))
+                                    .range("bytes=" + range)
+                                    .ifMatch(object.etag())
+                                    .build());
+        } catch (S3Exception e) {
+            if (e.statusCode() == 404 || e.statusCode() == 412 || e.statusCode() == 416) {
+                throw new ObjectChangedException(object.uri(), e);
+            }
+            throw e;
+        }
+        // Some S3-compatible servers ignore If-Match or Range.
+        GetObjectResponse headers = response.response();
+        boolean isExpectedRange =
+                headers.contentRange() == null
+                        ? offset == 0
+                                && Long.valueOf(object.length()).equals(headers.contentLength())
+                        : headers.contentRange().equals("bytes " + range + "/" + object.length());
+        if (!isExpectedRange
+                || !S3ObjectStore.quoteEtag(String.valueOf(headers.eTag())).equals(object.etag())) {
+            response.close();
+            throw new ObjectChangedException(object.uri(), null);
+        }
+        return response;
+    }
+
+    /** HttpURLConnection closes the socket if more than 256 KiB remain, and never blocks here. */
+    @Override
+    public void close() throws IOException {
+        isClosed = true;
+        Chunk chunk = lastChunk.getAndSet(null);
+        if (chunk != null && chunk.response() != null) {
+            chunk.response().close();
+        }
+    }
+}

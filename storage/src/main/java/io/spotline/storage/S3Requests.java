@@ -1,0 +1,197 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Runs S3 requests with retries, a stall timeout and interruption.
+ *
+ * <p>A socket has no write timeout, and a platform thread that blocks on one ignores interrupts.
+ * Each attempt therefore runs on a virtual thread, whose interruption closes its socket.
+ */
+final class S3Requests {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3Requests.class);
+    private static final long FIRST_BACKOFF_MILLIS = 25;
+    private static final long MAX_BACKOFF_MILLIS = 2_000;
+    private static final int MAX_PROBE_COUNT = 30;
+    private static final Set<String> TRANSIENT_ERROR_CODES =
+            Set.of(
+                    "RequestTimeout",
+                    "IncompleteBody",
+                    "BadDigest",
+                    "ExpiredToken",
+                    "InternalError",
+                    "SlowDown",
+                    "OperationAborted",
+                    "ConditionalRequestConflict");
+
+    /** One attempt. A {@link StorageException} from it is final; other I/O errors are retried. */
+    interface Request<T> {
+        T send(Progress progress) throws IOException;
+    }
+
+    /** Tells the waiting thread that an attempt is alive. */
+    static final class Progress {
+        private volatile long lastActivityNanos = System.nanoTime();
+        private volatile boolean canStallLonger;
+
+        void recordActivity() {
+            lastActivityNanos = System.nanoTime();
+        }
+
+        /**
+         * Extends the stall timeout for as long as the store answers other requests. A throttled
+         * store can take minutes to drain the socket buffers of an upload.
+         */
+        void allowLongStall() {
+            canStallLonger = true;
+        }
+    }
+
+    private final S3Client client;
+    private final S3Config config;
+
+    S3Requests(S3Client client, S3Config config) {
+        this.client = client;
+        this.config = config;
+    }
+
+    /** Repeats {@code request}, which must be idempotent, until it succeeds or fails for good. */
+    <T> T sendWithRetries(String uri, Request<T> request) throws IOException {
+        long deadlineNanos = 0;
+        long backoffMillis = FIRST_BACKOFF_MILLIS;
+        try {
+            for (int attemptIndex = 0; ; attemptIndex++) {
+                try {
+                    return sendOnce(uri, request);
+                } catch (IOException | UncheckedIOException | SdkException e) {
+                    throwIfPermanent(uri, e);
+                    if (attemptIndex == 0) {
+                        deadlineNanos = System.nanoTime() + config.retryTimeout().toNanos();
+                    } else if (System.nanoTime() - deadlineNanos > 0) {
+                        throw new StoreUnavailableException(uri, e);
+                    }
+                    LOGGER.debug("Retrying a request for {}: {}", uri, e.toString());
+                }
+                Thread.sleep(
+                        ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+                backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while accessing " + uri);
+        }
+    }
+
+    /** Makes one attempt, and throws its exception untranslated. */
+    <T> T sendOnce(String uri, Request<T> request) throws IOException, InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        Progress progress = new Progress();
+        FutureTask<T> task = new FutureTask<>(() -> request.send(progress));
+        Thread.startVirtualThread(task);
+        try {
+            return awaitResult(uri, task, progress);
+        } catch (ExecutionException e) {
+            throw ParallelTransfers.unwrapFailure(e);
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    private <T> T awaitResult(String uri, FutureTask<T> task, Progress progress)
+            throws IOException, InterruptedException, ExecutionException {
+        long stallNanos = config.stallTimeout().toNanos();
+        long observedActivityNanos = progress.lastActivityNanos;
+        long startNanos = observedActivityNanos;
+        int probeCount = 0;
+        while (true) {
+            try {
+                return task.get(startNanos + stallNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                if (progress.lastActivityNanos != observedActivityNanos) {
+                    observedActivityNanos = progress.lastActivityNanos;
+                    startNanos = observedActivityNanos;
+                    probeCount = 0;
+                } else if (progress.canStallLonger
+                        && probeCount < MAX_PROBE_COUNT
+                        && isStoreResponding(uri)) {
+                    startNanos = System.nanoTime();
+                    probeCount++;
+                } else {
+                    throw new SocketTimeoutException(
+                            "no progress within stallTimeout=" + config.stallTimeout());
+                }
+            }
+        }
+    }
+
+    private boolean isStoreResponding(String uri) throws InterruptedException {
+        try {
+            sendOnce(uri, _ -> client.headBucket(head -> head.bucket(StorageUris.getBucket(uri))));
+            return true;
+        } catch (IOException | UncheckedIOException | SdkException e) {
+            return e instanceof AwsServiceException;
+        }
+    }
+
+    private static void throwIfPermanent(String uri, Exception failure) throws StorageException {
+        switch (failure) {
+            case StorageException e -> throw e;
+            case AwsServiceException e -> {
+                int status = e.statusCode();
+                if (status == 408
+                        || status == 429
+                        || (status >= 500 && status != 501)
+                        || e.isClockSkewException()
+                        || TRANSIENT_ERROR_CODES.contains(getErrorCode(e))) {
+                    return;
+                }
+                throw switch (status) {
+                    case 401, 403 -> new StoreAccessDeniedException(uri, e);
+                    case 404 ->
+                            new ObjectNotFoundException(
+                                    getErrorCode(e).equals("NoSuchBucket")
+                                            ? "s3://" + StorageUris.getBucket(uri)
+                                            : uri,
+                                    e);
+                    default ->
+                            new StorageException(
+                                    uri,
+                                    "the store refused a request for "
+                                            + uri
+                                            + ": "
+                                            + e.getMessage(),
+                                    e);
+                };
+            }
+            default -> {
+                // The SDK has no exception class for this case.
+                if (String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")) {
+                    throw new StoreAccessDeniedException(uri, failure);
+                }
+            }
+        }
+    }
+
+    /** Returns S3's error code, or an empty string if the response had no body. */
+    static String getErrorCode(AwsServiceException e) {
+        return e.awsErrorDetails() == null || e.awsErrorDetails().errorCode() == null
+                ? ""
+                : e.awsErrorDetails().errorCode();
+    }
+}

@@ -1,0 +1,65 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * A private directory that is filled and then renamed to an output directory.
+ *
+ * <p>No directory is created after the constructor. If another process moves this one away, every
+ * later step fails, and an incomplete directory cannot be published.
+ */
+final class StagingDirectory implements AutoCloseable {
+    private final Path root;
+    private final OutputManifest manifest;
+    private final Set<Path> directories = new LinkedHashSet<>();
+
+    StagingDirectory(Path parentDirectory, OutputManifest manifest) throws IOException {
+        this.manifest = manifest;
+        LocalFiles.createDirectories(parentDirectory);
+        root = Files.createDirectory(parentDirectory.resolve(".staging-" + UUID.randomUUID()));
+        directories.add(root);
+        for (String outputName : manifest.outputs()) {
+            Path directory = root;
+            for (Path segment : Path.of(outputName)) {
+                directory = directory.resolve(segment);
+                if (directories.add(directory)) {
+                    Files.createDirectory(directory);
+                }
+            }
+        }
+    }
+
+    Path resolveFile(OutputManifest.Entry file) {
+        return root.resolve(file.path());
+    }
+
+    /** Follows symbolic links as far as {@code directory} exists. */
+    static Path resolveTarget(Path directory) throws IOException {
+        Path ancestor = LocalFiles.findExistingAncestor(directory);
+        return ancestor.toRealPath().resolve(ancestor.relativize(directory));
+    }
+
+    /** Adds the manifest and renames. Fails unless {@code directory} is absent or empty. */
+    void publishTo(Path directory) throws IOException {
+        Path manifestFile = root.resolve(OutputLayout.MANIFEST_NAME);
+        LocalFiles.sealFile(
+                Files.write(manifestFile, manifest.convertToPlainLayout().encodeJson()));
+        for (Path stagedDirectory : directories) {
+            LocalFiles.syncPath(stagedDirectory);
+        }
+        Path target = resolveTarget(directory);
+        Files.move(root, target, StandardCopyOption.ATOMIC_MOVE);
+        LocalFiles.syncPath(LocalFiles.getParent(target));
+    }
+
+    @Override
+    public void close() throws IOException {
+        LocalFiles.deleteTree(root);
+    }
+}
