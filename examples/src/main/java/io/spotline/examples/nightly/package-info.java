@@ -1,0 +1,7 @@
+/**
+ * The reference workload of docs/nightly-pipeline.md: {@code NightlyPipeline} computes it, {@link
+ * io.spotline.examples.nightly.GenerateReads} writes its input, and {@link
+ * io.spotline.examples.nightly.NightlyDigests} checks its output. Stage numbers in comments and
+ * operator names are those of the specification.
+ */
+package io.spotline.examples.nightly;
