@@ -20,6 +20,19 @@ public enum PolicyKind {
     /** Three copies of each partition, with adaptive checkpoints. */
     COPIES_3;
 
+    /** Returns the copy count of a fixed policy; 0 if it neither copies nor drains. */
+    int getFixedCopyCount() {
+        return switch (this) {
+            case COPIES_2 -> 2;
+            case COPIES_3 -> 3;
+            case ADAPTIVE, LINEAGE, CHECKPOINT_ALL, YOUNG_DALY, CHECKPOINT_ONLY -> 0;
+        };
+    }
+
+    boolean makesCopies() {
+        return this == ADAPTIVE || getFixedCopyCount() > 0;
+    }
+
     /** Returns the name on the command line, such as {@code copies-2}. */
     public String getName() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -1,0 +1,178 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.PolicyDecision;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses which stage to save in the object store, and when. */
+final class CheckpointPolicy {
+    /** The share of bursts that is assumed to take the whole fleet, which no copy survives. */
+    private static final double TOTAL_LOSS_SHARE = 0.1;
+
+    /** A pending checkpoint is suspended if its upload needs this multiple of the work it saves. */
+    private static final double SUSPENSION_FACTOR = 1.5;
+
+    private record Candidate(
+            StageRun stage,
+            double storeSeconds,
+            double lossRate,
+            double intervalSeconds,
+            double gainSeconds) {}
+
+    private final CheckpointTransfers transfers;
+
+    CheckpointPolicy(CheckpointTransfers transfers) {
+        this.transfers = transfers;
+    }
+
+    /** Under {@code checkpoint-all}, a stage starts only when its inputs are saved. */
+    static boolean isWaitingForCheckpoint(StageRun stage) {
+        return stage.job.policy == PolicyKind.CHECKPOINT_ALL
+                && !stage.isCompleted
+                && stage.inputs.stream()
+                        .anyMatch(input -> input.checkpointState != CheckpointState.SAVED);
+    }
+
+    void chooseCheckpoints(JobRun job, List<StageRun> stages, CostModel model) {
+        List<StageRun> unsavedStages =
+                stages.stream()
+                        .filter(
+                                stage ->
+                                        stage.isCompleted
+                                                && stage.checkpointState == CheckpointState.NONE)
+                        .toList();
+        switch (job.policy) {
+            case LINEAGE -> {}
+            case CHECKPOINT_ALL -> unsavedStages.forEach(transfers::startCheckpoint);
+            case YOUNG_DALY -> chooseFleetWideCheckpoint(job, unsavedStages, model);
+            case ADAPTIVE, CHECKPOINT_ONLY, COPIES_2, COPIES_3 ->
+                    chooseAdaptiveCheckpoint(job, unsavedStages, model);
+        }
+    }
+
+    /** Saves the whole frontier at Young's interval, the square root of 2 * C * MTBF. */
+    private void chooseFleetWideCheckpoint(
+            JobRun job, List<StageRun> unsavedStages, CostModel model) {
+        List<StageRun> cut = unsavedStages.stream().filter(StageRun::isFrontier).toList();
+        double writeSeconds =
+                model.estimateStoreSeconds(
+                        cut.stream().mapToDouble(StageRun::estimateStoredBytes).sum());
+        double failureRate =
+                (model.rates().unannouncedRate() + model.rates().announcedRate())
+                        * model.workerCount();
+        double intervalSeconds = Math.sqrt(2 * writeSeconds / failureRate);
+        if (transfers.getPendingStages(job).isEmpty()
+                && cut.stream().anyMatch(stage -> stage.risk.unsavedSeconds >= intervalSeconds)) {
+            for (StageRun stage : cut) {
+                startCheckpoint(
+                        new Candidate(stage, writeSeconds, failureRate, intervalSeconds, 0), model);
+            }
+        }
+    }
+
+    private void chooseAdaptiveCheckpoint(
+            JobRun job, List<StageRun> unsavedStages, CostModel model) {
+        for (StageRun stage : transfers.getPendingStages(job)) {
+            boolean isTooSlow =
+                    estimateStoreSeconds(stage, model)
+                            > SUSPENSION_FACTOR * stage.risk.unsavedSeconds;
+            // Outside the frontier, finishing would need rebuilds that nothing else needs.
+            boolean isTooDamaged =
+                    !stage.isFrontier()
+                            && stage.missingIndexes.stream()
+                                                    .filter(
+                                                            index ->
+                                                                    stage.partitions.get(index)
+                                                                                    .objectId
+                                                                            == 0)
+                                                    .count()
+                                            * 10
+                                    > stage.partitions.size();
+            if (!isTooSlow && !isTooDamaged) {
+                return;
+            }
+            transfers.suspendCheckpoint(stage);
+            job.addDecision(
+                    describeCheckpoint(evaluateCandidate(stage, model), model)
+                            .setDescription(
+                                    "suspend the checkpoint of "
+                                            + stage
+                                            + (isTooSlow
+                                                    ? ": the store is too slow for its size"
+                                                    : ": too many partitions are lost"))
+                            .build());
+        }
+        unsavedStages.stream()
+                .filter(stage -> stage.isFrontier() || stage.missingIndexes.isEmpty())
+                .map(stage -> evaluateCandidate(stage, model))
+                .filter(
+                        candidate ->
+                                candidate.gainSeconds() > 0
+                                        && candidate.stage().risk.unsavedSeconds
+                                                >= candidate.intervalSeconds())
+                .max(
+                        Comparator.comparingDouble(
+                                candidate ->
+                                        candidate.stage().risk.unsavedSeconds
+                                                / (1
+                                                        + candidate.stage().storedBytes
+                                                        - candidate.stage().uploadedBytes)))
+                .ifPresent(candidate -> startCheckpoint(candidate, model));
+    }
+
+    /**
+     * Evaluates the interval sqrt(2 C' / L'), at least bytes / bandwidth. L' is the delay per
+     * second of running and per second of unsaved work that remains after peer copies, with the
+     * serial latency of rebuilds and net of the time to restore.
+     */
+    private static Candidate evaluateCandidate(StageRun stage, CostModel model) {
+        RevocationRates rates = model.rates();
+        double unsavedSeconds = Math.max(stage.risk.unsavedSeconds, 1e-6);
+        double storeSeconds = estimateStoreSeconds(stage, model);
+        int copyCount = Math.max(1, stage.copyCount);
+        double burstGainSeconds =
+                model.estimateBurstDelaySeconds(stage, copyCount, false)
+                        - model.estimateBurstDelaySeconds(stage, copyCount, true);
+        double totalLossGainSeconds =
+                unsavedSeconds - model.estimateStoreSeconds(stage.estimateStoredBytes());
+        double lossGainSeconds =
+                model.estimateLossDelaySeconds(stage, false)
+                        - model.estimateLossDelaySeconds(stage, true);
+        double gainRate =
+                rates.burstRate() * (burstGainSeconds + TOTAL_LOSS_SHARE * totalLossGainSeconds)
+                        + model.computeHoleRate(stage, copyCount) * lossGainSeconds;
+        double lossRate = Math.max(gainRate, 1e-12) / unsavedSeconds;
+        double costSeconds = model.estimateUploadCostSeconds(stage);
+        double intervalSeconds = Math.max(Math.sqrt(2 * costSeconds / lossRate), storeSeconds);
+        double gainSeconds =
+                Math.max(gainRate, 0)
+                                * Math.min(unsavedSeconds, model.remainingSeconds() - storeSeconds)
+                        - costSeconds;
+        return new Candidate(stage, storeSeconds, lossRate, intervalSeconds, gainSeconds);
+    }
+
+    private static double estimateStoreSeconds(StageRun stage, CostModel model) {
+        return model.estimateStoreSeconds((double) (stage.storedBytes - stage.uploadedBytes));
+    }
+
+    private void startCheckpoint(Candidate candidate, CostModel model) {
+        StageRun stage = candidate.stage();
+        stage.job.addDecision(
+                describeCheckpoint(candidate, model)
+                        .setDescription("save a checkpoint of " + stage)
+                        .build());
+        transfers.startCheckpoint(stage);
+    }
+
+    private static PolicyDecision.Builder describeCheckpoint(Candidate candidate, CostModel model) {
+        return model.describeDecision(candidate.stage(), "checkpoint")
+                .putInputs("unsaved_work_seconds", candidate.stage().risk.unsavedSeconds)
+                .putInputs("interval_seconds", candidate.intervalSeconds())
+                .putInputs("upload_seconds", candidate.storeSeconds())
+                .putInputs(
+                        "upload_cost_seconds", model.estimateUploadCostSeconds(candidate.stage()))
+                .putInputs("work_loss_rate_per_hour", candidate.lossRate() * 3600)
+                .putInputs("store_bytes_per_second", model.storeBytesPerSecond())
+                .setExpectedGainSeconds(candidate.gainSeconds());
+    }
+}

@@ -1,0 +1,361 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.CheckpointReleased;
+import io.spotline.protocol.message.CheckpointRepaired;
+import io.spotline.protocol.message.CheckpointSaved;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Paces the object store traffic of checkpoints, and proposes and applies their records. A few
+ * uploads run at full speed, so that a revocation wastes little, and they yield to restores, input
+ * and output, which block progress.
+ */
+final class CheckpointTransfers {
+    private static final int YIELDING_UPLOAD_COUNT = 2;
+    private static final int MIN_UPLOAD_COUNT = 4;
+    private static final int MAX_UPLOAD_COUNT = 32;
+
+    /** Below this many bytes in flight, request latency limits throughput, so more uploads run. */
+    private static final long MIN_UPLOAD_BYTES = 8L << 20;
+
+    private static final int RESTORES_PER_WORKER = 2;
+    private static final int MAX_RESTORE_COUNT = 128;
+    private static final long RETRY_DELAY_MICROS = 200_000;
+
+    private record StoreTransfer(Partition partition, WorkerState worker, long objectId) {}
+
+    private final Map<Long, StoreTransfer> uploadsById = new LinkedHashMap<>();
+    private final Map<Long, StoreTransfer> restoresById = new LinkedHashMap<>();
+
+    /** Partitions without an object, of pending checkpoints and of saved ones that need repair. */
+    private final Set<Partition> unsavedPartitions = new LinkedHashSet<>();
+
+    private final Map<StageRun, Integer> unsavedCountsByStage = new LinkedHashMap<>();
+    private final Fleet fleet;
+    private final Lineage lineage;
+    private final Attempts attempts;
+    private final Outbox outbox;
+    private final StoreBandwidthEstimator bandwidth;
+    private long uploadingBytes;
+    private long retryMicros;
+    private long lastPassMicros;
+    private int restoreCursor;
+
+    CheckpointTransfers(
+            Fleet fleet,
+            Lineage lineage,
+            Attempts attempts,
+            StoreBandwidthEstimator bandwidth,
+            Outbox outbox) {
+        this.fleet = fleet;
+        this.lineage = lineage;
+        this.attempts = attempts;
+        this.bandwidth = bandwidth;
+        this.outbox = outbox;
+    }
+
+    List<StageRun> getPendingStages(JobRun job) {
+        return unsavedCountsByStage.keySet().stream().filter(stage -> stage.job == job).toList();
+    }
+
+    /** Starts or resumes a checkpoint. Its lost partitions are rebuilt for it. */
+    void startCheckpoint(StageRun stage) {
+        stage.checkpointState = CheckpointState.PENDING;
+        unsavedCountsByStage.put(stage, 0);
+        for (Partition partition : stage.partitions) {
+            if (partition.objectId == 0) {
+                unsavedPartitions.add(partition);
+                unsavedCountsByStage.merge(stage, 1, Integer::sum);
+                lineage.addDemand(partition, 1);
+            }
+        }
+        proposeIfUploaded(stage);
+    }
+
+    /** Stops uploading a pending checkpoint. Its objects stay, so it can be resumed. */
+    void suspendCheckpoint(StageRun stage) {
+        if (unsavedCountsByStage.remove(stage) != null) {
+            stage.checkpointState = CheckpointState.NONE;
+            for (Partition partition : stage.partitions) {
+                if (unsavedPartitions.remove(partition)) {
+                    lineage.addDemand(partition, -1);
+                }
+            }
+        }
+    }
+
+    /** Gives up the checkpoint of a stage that no rebuild can reach any more. */
+    void releaseCheckpoint(StageRun stage) {
+        boolean hasObjects =
+                stage.checkpointState != CheckpointState.NONE || stage.uploadedBytes > 0;
+        if (hasObjects && stage.checkpointState != CheckpointState.RELEASED) {
+            applyRelease(stage);
+            outbox.proposeRecord(
+                    stage.job.id,
+                    MetadataRecord.newBuilder()
+                            .setCheckpointReleased(
+                                    CheckpointReleased.newBuilder().setStageIndex(stage.index)));
+        }
+    }
+
+    void applyRelease(StageRun stage) {
+        suspendCheckpoint(stage);
+        stage.checkpointState = CheckpointState.RELEASED;
+        stage.partitions.forEach(unsavedPartitions::remove);
+        stage.restorableIndexes.stream()
+                .mapToObj(stage.partitions::get)
+                .forEach(lineage::markChanged);
+    }
+
+    void applySave(StageRun stage, CheckpointSaved record) {
+        stage.job.savedCheckpointCount++;
+        stage.job.savedCheckpointBytes += stage.storedBytes;
+        if (stage.checkpointState != CheckpointState.RELEASED) {
+            suspendCheckpoint(stage);
+            stage.checkpointState = CheckpointState.SAVED;
+            for (Partition partition : stage.partitions) {
+                partition.objectId = record.getObjectIds(partition.index);
+                lineage.markChanged(partition);
+                // Promise: progress never rolls back past a saved checkpoint.
+                partition.attempts.forEach(attempts::cancelAttempt);
+            }
+            outbox.logMessage(stage.job.id, "saved the checkpoint of " + stage);
+        }
+
+        Lineage.updateRetention(stage);
+    }
+
+    void applyRepair(StageRun stage, CheckpointRepaired record) {
+        Partition partition = stage.partitions.get(record.getPartitionIndex());
+        partition.objectId = record.getObjectId();
+        unsavedPartitions.remove(partition);
+        lineage.markChanged(partition);
+    }
+
+    /** Notes an object that a worker has uploaded, for this leader or an earlier one. */
+    void acceptObject(Partition partition, long objectId) {
+        StageRun stage = partition.stage;
+        if (partition.objectId != 0
+                || stage.checkpointState == CheckpointState.RELEASED
+                || stage.checkpointState == CheckpointState.SAVED) {
+            return;
+        }
+        partition.objectId = objectId;
+        stage.uploadedBytes += partition.storedBytes;
+        if (unsavedPartitions.remove(partition)) {
+            lineage.addDemand(partition, -1);
+            unsavedCountsByStage.merge(stage, -1, Integer::sum);
+            proposeIfUploaded(stage);
+        }
+    }
+
+    private void proposeIfUploaded(StageRun stage) {
+        if (unsavedCountsByStage.remove(stage, 0)) {
+            stage.checkpointState = CheckpointState.PROPOSED;
+            CheckpointSaved.Builder record =
+                    CheckpointSaved.newBuilder().setStageIndex(stage.index);
+            stage.partitions.forEach(partition -> record.addObjectIds(partition.objectId));
+            outbox.proposeRecord(
+                    stage.job.id, MetadataRecord.newBuilder().setCheckpointSaved(record));
+        }
+    }
+
+    void finishUpload(Partition partition, TransferFinished result) {
+        boolean isTracked = removeTransfer(result.getTransferId());
+        if (result.getOutcome() != TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+            retryMicros = outbox.getNowMicros() + RETRY_DELAY_MICROS;
+            // Other partitions go first, in case only this holder cannot reach the store.
+            if (unsavedPartitions.remove(partition)) {
+                unsavedPartitions.add(partition);
+            }
+            return;
+        }
+        JobRun job = partition.stage.job;
+        job.counters.setUploadedBytes(
+                job.counters.getUploadedBytes() + (double) partition.storedBytes);
+        if (isTracked) {
+            bandwidth.addUpload(partition.storedBytes);
+        }
+        if (partition.stage.checkpointState != CheckpointState.SAVED) {
+            acceptObject(partition, result.getTransferId());
+        } else if (isTracked && unsavedPartitions.remove(partition)) {
+            outbox.proposeRecord(
+                    job.id,
+                    MetadataRecord.newBuilder()
+                            .setCheckpointRepaired(
+                                    CheckpointRepaired.newBuilder()
+                                            .setStageIndex(partition.stage.index)
+                                            .setPartitionIndex(partition.index)
+                                            .setObjectId(result.getTransferId())));
+        }
+    }
+
+    void finishRestore(Partition partition, TransferFinished result) {
+        StoreTransfer restore = restoresById.get(result.getTransferId());
+        removeTransfer(result.getTransferId());
+        JobRun job = partition.stage.job;
+        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+            partition.stage.restoredCount++;
+            job.counters
+                    .setRestoredPartitionCount(job.counters.getRestoredPartitionCount() + 1)
+                    .setRestoredBytes(
+                            job.counters.getRestoredBytes() + (double) partition.storedBytes);
+        } else if (restore != null
+                && result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_FAILED) {
+            fleet.startBackoff(restore.worker(), outbox.getNowMicros());
+        } else if (restore != null
+                && partition.isRestorable()
+                && partition.objectId == restore.objectId()) {
+            partition.objectId = 0;
+            unsavedPartitions.add(partition);
+            job.counters.setCorruptCheckpointPartitionCount(
+                    job.counters.getCorruptCheckpointPartitionCount() + 1);
+            outbox.logMessage(
+                    job.id,
+                    "checkpoint object of partition "
+                            + partition.index
+                            + " of "
+                            + partition.stage
+                            + " is corrupt or absent; repairing it from lineage");
+        }
+    }
+
+    void removeWorker(WorkerState worker) {
+        removeTransfers(transfer -> transfer.worker() == worker);
+    }
+
+    void removeJob(JobRun job) {
+        removeTransfers(transfer -> transfer.partition().stage.job == job);
+        unsavedPartitions.removeIf(partition -> partition.stage.job == job);
+        unsavedCountsByStage.keySet().removeIf(stage -> stage.job == job);
+    }
+
+    boolean isTransferring(WorkerState worker) {
+        return Stream.concat(uploadsById.values().stream(), restoresById.values().stream())
+                .anyMatch(transfer -> transfer.worker() == worker);
+    }
+
+    private void removeTransfers(Predicate<StoreTransfer> predicate) {
+        Stream.concat(uploadsById.entrySet().stream(), restoresById.entrySet().stream())
+                .filter(entry -> predicate.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::removeTransfer);
+    }
+
+    private boolean removeTransfer(long transferId) {
+        StoreTransfer upload = uploadsById.remove(transferId);
+        if (upload != null) {
+            upload.partition().isUploading = false;
+            uploadingBytes -= upload.partition().storedBytes;
+        }
+        StoreTransfer restore = restoresById.remove(transferId);
+        if (restore != null) {
+            restore.partition().isRestoring = false;
+            lineage.markChanged(restore.partition());
+        }
+        return upload != null || restore != null;
+    }
+
+    void startTransfers(List<JobRun> jobs) {
+        long nowMicros = outbox.getNowMicros();
+        double elapsedSeconds = lastPassMicros == 0 ? 0 : (nowMicros - lastPassMicros) / 1e6;
+        lastPassMicros = nowMicros;
+        for (JobRun job : jobs) {
+            if (!getPendingStages(job).isEmpty()) {
+                job.counters.setCheckpointPendingSeconds(
+                        job.counters.getCheckpointPendingSeconds() + elapsedSeconds);
+            }
+            startRestores(job);
+        }
+        boolean mustYield = !restoresById.isEmpty() || attempts.isStoreInUse();
+        if (nowMicros >= retryMicros) {
+            startUploads(mustYield);
+        }
+        bandwidth.observeInterval(
+                elapsedSeconds,
+                !mustYield && uploadsById.size() >= MIN_UPLOAD_COUNT,
+                uploadingBytes >= MIN_UPLOAD_BYTES / 2);
+    }
+
+    private void startRestores(JobRun job) {
+        int maxRestoreCount =
+                Math.min(MAX_RESTORE_COUNT, RESTORES_PER_WORKER * fleet.getWorkersByLoad().size());
+        while (!job.restorableStages.isEmpty() && restoresById.size() < maxRestoreCount) {
+            StageRun stage = job.restorableStages.first();
+            List<WorkerState> workers = List.copyOf(fleet.getWorkersByLoad());
+            for (int index;
+                    restoresById.size() < maxRestoreCount
+                            && (index = stage.restorableIndexes.nextSetBit(0)) >= 0; ) {
+                Partition partition = stage.partitions.get(index);
+                stage.restorableIndexes.clear(index);
+                partition.isRestoring = true;
+                restoreCursor = (restoreCursor + 1) % workers.size();
+                startTransfer(
+                        TransferKind.TRANSFER_KIND_RESTORE,
+                        partition,
+                        workers.get(restoreCursor),
+                        restoresById);
+            }
+            if (stage.restorableIndexes.isEmpty()) {
+                job.restorableStages.remove(stage);
+            }
+        }
+    }
+
+    private void startUploads(boolean mustYield) {
+        int maxUploadCount =
+                mustYield
+                        ? YIELDING_UPLOAD_COUNT
+                        : Math.clamp(
+                                fleet.getWorkerCount() / 6, MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
+        for (Partition partition : unsavedPartitions) {
+            if (uploadsById.size()
+                    >= (uploadingBytes < MIN_UPLOAD_BYTES ? MAX_UPLOAD_COUNT : maxUploadCount)) {
+                return;
+            }
+            if (!partition.isUploading
+                    && partition.isAvailable()
+                    && !partition.stage.job.isEnding) {
+                partition.isUploading = true;
+                uploadingBytes += partition.storedBytes;
+                WorkerState writer =
+                        Collections.min(
+                                partition.holders,
+                                Comparator.comparing(
+                                        holder -> holder.isDraining || !holder.reachesStore));
+                startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, partition, writer, uploadsById);
+            }
+        }
+    }
+
+    private void startTransfer(
+            TransferKind kind,
+            Partition partition,
+            WorkerState worker,
+            Map<Long, StoreTransfer> transfersById) {
+        long transferId = outbox.createId();
+        transfersById.put(transferId, new StoreTransfer(partition, worker, partition.objectId));
+        outbox.getMessage(worker)
+                .addTransfers(
+                        Transfer.newBuilder()
+                                .setTransferId(transferId)
+                                .setKind(kind)
+                                .setKey(partition.createKey())
+                                .setDigest(partition.digest)
+                                .setObjectId(partition.objectId));
+    }
+}

@@ -1,0 +1,111 @@
+package io.spotline.scheduler;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the workers for a partition's copies.
+ *
+ * <p>A rebuild costs about the same time for one lost partition as for a hundred, so placement
+ * minimizes the probability that any is lost. Each stage arranges the workers in a ring that
+ * alternates between pools, and cuts the ring into groups of its copy count. All partitions of one
+ * producer stay within its group, so a loss needs one of few groups to fail as a whole.
+ */
+final class CopyPlacement {
+    /** Copies leave room for task output. */
+    static final double MAX_DISK_SHARE = 0.7;
+
+    private static final class Ring {
+        final List<WorkerState> workers = new ArrayList<>();
+        final Map<WorkerState, Integer> indexesByWorker = new HashMap<>();
+
+        int getIndex(WorkerState worker) {
+            return indexesByWorker.computeIfAbsent(
+                    worker,
+                    _ -> {
+                        workers.add(worker);
+                        return workers.size() - 1;
+                    });
+        }
+    }
+
+    private final Map<StageRun, Ring> ringsByStage = new HashMap<>();
+    private final Fleet fleet;
+    private final RevocationEstimator estimator;
+
+    CopyPlacement(Fleet fleet, RevocationEstimator estimator) {
+        this.fleet = fleet;
+        this.estimator = estimator;
+    }
+
+    /** Appends a new worker to the existing rings, so that repairs can use it. */
+    void addWorker(WorkerState worker) {
+        ringsByStage
+                .entrySet()
+                .removeIf(
+                        entry ->
+                                entry.getKey().copyCount == 0
+                                        || entry.getValue().workers.size()
+                                                > 2 * fleet.getWorkerCount());
+        ringsByStage.values().forEach(ring -> ring.getIndex(worker));
+    }
+
+    void removeStage(StageRun stage) {
+        ringsByStage.remove(stage);
+    }
+
+    /** Returns a worker for one more copy of an available partition, or null if none suits. */
+    @Nullable WorkerState chooseDestination(Partition partition) {
+        Ring ring = ringsByStage.computeIfAbsent(partition.stage, this::createRing);
+        int groupSize = partition.stage.copyCount;
+        int firstIndex = ring.getIndex(partition.holders.getFirst()) / groupSize * groupSize;
+        // A drain has a deadline, so it spreads over the whole fleet.
+        if (partition.countSafeHolders() == 0) {
+            firstIndex += partition.index;
+        }
+        WorkerState fallback = null;
+        for (int offset = 0; offset < ring.workers.size(); offset++) {
+            WorkerState worker = ring.workers.get((firstIndex + offset) % ring.workers.size());
+            if (worker.acceptsData()
+                    && worker.getDiskShare() < MAX_DISK_SHARE
+                    && !partition.holders.contains(worker)
+                    && !partition.plannedHolders.contains(worker)) {
+                if (!estimator.isPoolRisky(worker.pool)) {
+                    return worker;
+                }
+                fallback = fallback == null ? worker : fallback;
+            }
+        }
+        return fallback;
+    }
+
+    private Ring createRing(StageRun stage) {
+        Map<String, List<WorkerState>> workersByPool = new TreeMap<>();
+        for (WorkerState worker : fleet.getWorkers()) {
+            workersByPool.computeIfAbsent(worker.pool, _ -> new ArrayList<>()).add(worker);
+        }
+        // Groups differ between stages, so that one failed group does not break every level of a
+        // rebuild. Each pool is spread evenly around the ring, whatever its size.
+        Random random = new Random(stage.index * 0x9E3779B97F4A7C15L);
+        Map<WorkerState, Double> positions = new HashMap<>();
+        for (List<WorkerState> workers : workersByPool.values()) {
+            Collections.shuffle(workers, random);
+            double phase = random.nextDouble();
+            for (int index = 0; index < workers.size(); index++) {
+                positions.put(workers.get(index), (index + phase) / workers.size());
+            }
+        }
+        Ring ring = new Ring();
+        fleet.getWorkers().stream()
+                .sorted(Comparator.comparingDouble(worker -> positions.getOrDefault(worker, 0.0)))
+                .forEachOrdered(ring::getIndex);
+        return ring;
+    }
+}

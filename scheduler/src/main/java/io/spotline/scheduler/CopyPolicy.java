@@ -1,0 +1,164 @@
+package io.spotline.scheduler;
+
+import java.util.List;
+
+/** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
+final class CopyPolicy {
+    private static final int MAX_COPY_COUNT = 12;
+
+    /** All copies of one stage may take this share of the fleet's disks. */
+    private static final double MAX_DISK_SHARE = 0.3;
+
+    /** A choice changes only for a gain of this share, which stops it from oscillating. */
+    private static final double MIN_GAIN_SHARE = 0.15;
+
+    private final Replicator replicator;
+
+    CopyPolicy(Replicator replicator) {
+        this.replicator = replicator;
+    }
+
+    /** Updates the copy counts and the risk of {@code stages}, which are in topological order. */
+    void chooseCopyCounts(List<StageRun> stages, CostModel model, double diskBudgetBytes) {
+        for (StageRun stage : stages) {
+            PolicyKind policy = stage.job.policy;
+            if (policy == PolicyKind.ADAPTIVE && stage.isFrontier() && !stage.isEvicted) {
+                chooseFrontierCopyCount(stage, model, diskBudgetBytes);
+            } else if (policy != PolicyKind.ADAPTIVE && !stage.isEvicted) {
+                stage.risk.chosenCopyCount = Math.max(1, policy.getFixedCopyCount());
+                replicator.setCopyCount(stage, policy.getFixedCopyCount());
+            }
+            model.updateRisk(stage);
+        }
+        for (StageRun stage : stages.reversed()) {
+            if (stage.job.policy == PolicyKind.ADAPTIVE) {
+                chooseRepair(stage, model);
+            }
+        }
+    }
+
+    private void chooseFrontierCopyCount(StageRun stage, CostModel model, double diskBudgetBytes) {
+        int maxCopyCount =
+                (int)
+                        Math.min(
+                                Math.min(MAX_COPY_COUNT, model.workerCount()),
+                                MAX_DISK_SHARE
+                                        * diskBudgetBytes
+                                        / (1 + stage.estimateStoredBytes()));
+        int currentCount = stage.risk.chosenCopyCount;
+        int bestCount = 1;
+        double unprotectedSeconds = estimateCostSeconds(stage, model, 1);
+        double bestSeconds = unprotectedSeconds;
+        for (int copyCount = 2; copyCount <= maxCopyCount; copyCount++) {
+            double costSeconds = estimateCostSeconds(stage, model, copyCount);
+            if (costSeconds < bestSeconds) {
+                bestCount = copyCount;
+                bestSeconds = costSeconds;
+            }
+        }
+        if (currentCount == 0
+                || (bestCount != currentCount
+                        && bestSeconds
+                                < (1 - MIN_GAIN_SHARE)
+                                        * estimateCostSeconds(stage, model, currentCount))) {
+            stage.risk.chosenCopyCount = bestCount;
+            stage.job.addDecision(
+                    model.describeDecision(stage, "copies")
+                            .setDescription(
+                                    "keep "
+                                            + bestCount
+                                            + (bestCount == 1 ? " copy of " : " copies of ")
+                                            + stage)
+                            .putInputs("copy_count", bestCount)
+                            .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
+                            .putInputs("unprotected_loss_seconds", unprotectedSeconds)
+                            .setExpectedGainSeconds(unprotectedSeconds - bestSeconds)
+                            .build());
+        }
+        replicator.setCopyCount(stage, stage.risk.chosenCopyCount);
+    }
+
+    /**
+     * Returns the cost of making the copies plus the expected delay from losses. A stage that
+     * survives also shields its consumers from the chain behind it. As in Young's interval, that
+     * benefit lasts about half as long as the chain took to build.
+     */
+    private static double estimateCostSeconds(StageRun stage, CostModel model, int copyCount) {
+        RevocationRates rates = model.rates();
+        boolean isSaved = stage.checkpointState == CheckpointState.SAVED;
+        double frontierSeconds = model.estimateFrontierSeconds(stage);
+        double burstSeconds =
+                Math.min(
+                        model.remainingSeconds(),
+                        2 * frontierSeconds
+                                + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
+                                        / 2);
+        double lossSeconds =
+                Math.min(
+                        model.remainingSeconds(),
+                        frontierSeconds
+                                + CostModel.findInputMaximum(stage, risk -> risk.lossChainSeconds)
+                                        / 2);
+        double finishedShare = (double) stage.resultCount / stage.partitions.size();
+        double newCopyCount =
+                copyCount
+                        - 1
+                        - finishedShare
+                                * Math.clamp(stage.risk.chosenCopyCount - 1, 0, copyCount - 1);
+        double repairedCopyCount =
+                (copyCount > 1 ? copyCount : 0)
+                        * (rates.unannouncedRate() + rates.announcedRate())
+                        * burstSeconds;
+        return (newCopyCount + repairedCopyCount) * model.estimateCopySeconds(stage)
+                + rates.burstRate()
+                        * burstSeconds
+                        * model.estimateBurstDelaySeconds(stage, copyCount, isSaved)
+                + model.computeHoleRate(stage, copyCount)
+                        * lossSeconds
+                        * model.estimateLossDelaySeconds(stage, isSaved);
+    }
+
+    /**
+     * Repairs a stage behind the frontier while rebuilds would read it often enough to pay for
+     * that.
+     */
+    private void chooseRepair(StageRun stage, CostModel model) {
+        StageRisk risk = stage.risk;
+        RevocationRates rates = model.rates();
+        risk.burstReadRate = stage.isFrontier() ? rates.burstRate() : 0;
+        risk.lossReadRate = stage.isFrontier() ? model.computeHoleRate(stage, 1) : 0;
+        for (StageRun consumer : stage.consumers) {
+            if (consumer.isCompleted && consumer.retainsInputs) {
+                int copyCount = Math.max(1, consumer.copyCount);
+                risk.burstReadRate =
+                        Math.max(
+                                risk.burstReadRate,
+                                consumer.risk.burstReadRate * consumer.risk.burstHoleProbability);
+                double holeShare =
+                        model.computeHoleRate(consumer, copyCount)
+                                / model.computeHoleRate(consumer, 1);
+                risk.lossReadRate =
+                        Math.max(risk.lossReadRate, consumer.risk.lossReadRate * holeShare);
+            }
+        }
+        if (stage.isFrontier() || stage.isEvicted) {
+            return;
+        }
+        int copyCount = Math.max(1, risk.chosenCopyCount);
+        boolean isSaved = stage.checkpointState == CheckpointState.SAVED;
+        double gainRate =
+                risk.lossReadRate * model.estimateLossDelaySeconds(stage, isSaved)
+                        + risk.burstReadRate
+                                * (model.estimateBurstDelaySeconds(
+                                                stage, (copyCount + 1) / 2, isSaved)
+                                        - model.estimateBurstDelaySeconds(
+                                                stage, copyCount, isSaved));
+        double lossRate =
+                rates.unannouncedRate()
+                        + rates.announcedRate()
+                        + rates.burstRate() * rates.burstShare();
+        replicator.setCopyCount(
+                stage,
+                gainRate > lossRate * copyCount * model.estimateCopySeconds(stage) ? copyCount : 0);
+    }
+}

@@ -1,0 +1,210 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.PolicyDecision;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Expected costs of losing and of protecting a stage, in seconds of the whole fleet. Worker time is
+ * billed whether it is used or not, so this one unit stands for both the wall time and the bill.
+ * docs/cost-model.md derives the formulas.
+ */
+record CostModel(
+        RevocationRates rates,
+        int workerCount,
+        int slotCount,
+        double storeBytesPerSecond,
+        double meanStageSeconds,
+        double remainingSeconds,
+        long nowMicros) {
+    /** CPU time of both ends together. */
+    private static final double COPY_CPU_SECONDS_PER_BYTE = 2e-9;
+
+    private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
+    private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 3e-9;
+    private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
+
+    /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
+    private static final double LEVEL_TASK_FACTOR = 1.3;
+
+    private static final double LEVEL_OVERHEAD_SECONDS = 0.005;
+
+    /** Repairs and late joiners spread a stage over more groups than the ideal. */
+    private static final double GROUP_COUNT_FACTOR = 2;
+
+    /** The time from a loss to the end of its repair, as a share of a stage's duration. */
+    private static final double REPAIR_WINDOW_SHARE = 0.25;
+
+    /** Returns the time that the fleet needs to compute the whole stage. */
+    double estimateWorkSeconds(StageRun stage) {
+        double computeSeconds =
+                stage.getMeanTaskMicros() / 1e6 * stage.partitions.size() / slotCount;
+        if (!stage.usesStore() || stage.resultCount < slotCount) {
+            return computeSeconds;
+        }
+        // A large source can be limited by the store instead.
+        double wallSeconds =
+                ((stage.isCompleted ? stage.endMicros : nowMicros) - stage.startMicros) / 1e6;
+        return Math.max(
+                computeSeconds, 0.5 * wallSeconds * stage.partitions.size() / stage.resultCount);
+    }
+
+    double estimateLevelSeconds(StageRun stage) {
+        return LEVEL_TASK_FACTOR * stage.getMeanTaskMicros() / 1e6 + LEVEL_OVERHEAD_SECONDS;
+    }
+
+    /** Returns the time during which first runs of tasks will depend on the stage. */
+    double estimateFrontierSeconds(StageRun stage) {
+        int stageDistance =
+                Math.max(
+                        1,
+                        stage.depth
+                                - stage.consumers.stream()
+                                        .filter(consumer -> !consumer.isCompleted)
+                                        .mapToInt(consumer -> consumer.depth)
+                                        .min()
+                                        .orElse(stage.depth));
+        return Math.min(
+                remainingSeconds,
+                Math.max(estimateWorkSeconds(stage), meanStageSeconds * stageDistance));
+    }
+
+    double estimateCopySeconds(StageRun stage) {
+        return (stage.estimateStoredBytes() * COPY_CPU_SECONDS_PER_BYTE
+                        + stage.partitions.size() * COPY_CPU_SECONDS_PER_FILE)
+                / slotCount;
+    }
+
+    /** Returns C', the time that a background checkpoint takes from the job. */
+    double estimateUploadCostSeconds(StageRun stage) {
+        return ((stage.storedBytes - stage.uploadedBytes) * UPLOAD_CPU_SECONDS_PER_BYTE
+                        + stage.partitions.size() * UPLOAD_CPU_SECONDS_PER_FILE)
+                / slotCount;
+    }
+
+    /**
+     * Returns the time that the store needs for {@code byteCount}; 0 while its speed is unknown.
+     */
+    double estimateStoreSeconds(double byteCount) {
+        return storeBytesPerSecond == 0 ? 0 : byteCount / storeBytesPerSecond;
+    }
+
+    /** Returns the expected share of partitions that lose all their copies in a burst. */
+    double computeBurstLossShare(int copyCount) {
+        double share = 1;
+        double lostCount = Math.max(1, rates.burstShare() * workerCount);
+        for (int copyIndex = 0; copyIndex < copyCount && share > 0; copyIndex++) {
+            share *= Math.max(0, lostCount - copyIndex) / Math.max(1, workerCount - copyIndex);
+        }
+        return share;
+    }
+
+    double computeBurstHoleProbability(StageRun stage, int copyCount) {
+        return 1 - Math.pow(1 - computeBurstLossShare(copyCount), countGroups(stage, copyCount));
+    }
+
+    /** Returns how often per second losses outside bursts take the last copy of some partition. */
+    double computeHoleRate(StageRun stage, int copyCount) {
+        double secondLossProbability =
+                Math.min(1, rates.unannouncedRate() * REPAIR_WINDOW_SHARE * meanStageSeconds);
+        double holderCount =
+                Math.min(
+                        countGroups(stage, copyCount) * copyCount,
+                        copyCount == 1 ? workerCount : Double.MAX_VALUE);
+        return rates.unannouncedRate()
+                * holderCount
+                * Math.pow(secondLossProbability, copyCount - 1);
+    }
+
+    private double countGroups(StageRun stage, int copyCount) {
+        return Math.min(stage.partitions.size(), GROUP_COUNT_FACTOR * workerCount / copyCount);
+    }
+
+    /**
+     * Returns the expected delay if the stage, with {@code copyCount} copies, is read after a
+     * burst.
+     */
+    double estimateBurstDelaySeconds(StageRun stage, int copyCount, boolean isSaved) {
+        double holeProbability = computeBurstHoleProbability(stage, copyCount);
+        double lossShare = computeBurstLossShare(copyCount);
+        if (stage.isCompleted && !stage.isFrontier() && !stage.missingIndexes.isEmpty()) {
+            holeProbability = 1;
+            lossShare +=
+                    (1 - lossShare) * stage.missingIndexes.cardinality() / stage.partitions.size();
+        }
+        if (isSaved) {
+            return estimateStoreSeconds(lossShare * stage.estimateStoredBytes());
+        }
+        double inputSeconds = findInputMaximum(stage, risk -> risk.burstDelaySeconds);
+        return holeProbability * (estimateLevelSeconds(stage) + inputSeconds)
+                + lossShare * estimateWorkSeconds(stage);
+    }
+
+    /** Returns the delay of recovering the partitions of one worker. */
+    double estimateLossDelaySeconds(StageRun stage, boolean isSaved) {
+        if (isSaved) {
+            return LEVEL_OVERHEAD_SECONDS
+                    + estimateStoreSeconds(stage.estimateStoredBytes() / workerCount);
+        }
+        return estimateLevelSeconds(stage)
+                + estimateWorkSeconds(stage) / workerCount
+                + findInputMaximum(stage, risk -> risk.lossDelaySeconds);
+    }
+
+    /** Branches rebuild side by side and often share ancestors, so the worst one counts. */
+    static double findInputMaximum(StageRun stage, ToDoubleFunction<StageRisk> getValue) {
+        double maximum = 0;
+        for (StageRun input : stage.inputs) {
+            maximum = Math.max(maximum, getValue.applyAsDouble(input.risk));
+        }
+        return maximum;
+    }
+
+    /** Stores the stage's figures for its consumers. Its inputs must have been updated first. */
+    void updateRisk(StageRun stage) {
+        StageRisk risk = stage.risk;
+        boolean isSaved = stage.checkpointState == CheckpointState.SAVED;
+        // A stage that is not repaired keeps its copies only until their holders are revoked.
+        int copyCount =
+                Math.max(
+                        1,
+                        stage.isEvicted
+                                ? 1
+                                : stage.copyCount > 0 ? stage.copyCount : risk.chosenCopyCount - 1);
+        double workSeconds = estimateWorkSeconds(stage);
+        boolean survivesLoss =
+                copyCount > 1 && (stage.isFrontier() || stage.missingIndexes.isEmpty());
+        risk.burstDelaySeconds = estimateBurstDelaySeconds(stage, copyCount, isSaved);
+        risk.burstHoleProbability = computeBurstHoleProbability(stage, copyCount);
+        risk.lossDelaySeconds = survivesLoss ? 0 : estimateLossDelaySeconds(stage, isSaved);
+        risk.burstChainSeconds =
+                isSaved
+                        ? 0
+                        : risk.burstHoleProbability
+                                * (workSeconds
+                                        + findInputMaximum(
+                                                stage, input -> input.burstChainSeconds));
+        risk.lossChainSeconds =
+                isSaved || survivesLoss
+                        ? 0
+                        : workSeconds + findInputMaximum(stage, input -> input.lossChainSeconds);
+        risk.unsavedSeconds =
+                isSaved ? 0 : workSeconds + findInputMaximum(stage, input -> input.unsavedSeconds);
+    }
+
+    /** Starts a decision record with the inputs that all decisions share. */
+    PolicyDecision.Builder describeDecision(StageRun stage, String kind) {
+        return PolicyDecision.newBuilder()
+                .setTimeSeconds(stage.job.getElapsedSeconds(nowMicros))
+                .setKind(kind)
+                .addStageIndexes(stage.index)
+                .putInputs("worker_count", workerCount)
+                .putInputs(
+                        "unannounced_revocations_per_worker_hour", rates.unannouncedRate() * 3600)
+                .putInputs("announced_revocations_per_worker_hour", rates.announcedRate() * 3600)
+                .putInputs("bursts_per_hour", rates.burstRate() * 3600)
+                .putInputs("burst_share", rates.burstShare())
+                .putInputs("stage_bytes", stage.estimateStoredBytes())
+                .putInputs("stage_work_seconds", estimateWorkSeconds(stage))
+                .putInputs("remaining_seconds", remainingSeconds);
+    }
+}

@@ -1,0 +1,122 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.Registration;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The registered workers, indexed by how much work they can take. */
+final class Fleet {
+    private static final long MIN_BACKOFF_MICROS = 50_000;
+    private static final long MAX_BACKOFF_MICROS = 10_000_000;
+
+    private final Map<Long, WorkerState> workersById = new LinkedHashMap<>();
+    private final Set<WorkerState> backoffWorkers = new LinkedHashSet<>();
+    private final Set<WorkerState> drainingWorkers = new LinkedHashSet<>();
+
+    /** The workers that accept data. Ties prefer older workers, whose code is already compiled. */
+    private final NavigableSet<WorkerState> workersByLoad = new TreeSet<>(Fleet::compareLoad);
+
+    private int slotCount;
+    private int registrationCount;
+
+    private static int compareLoad(WorkerState left, WorkerState right) {
+        int order = Integer.compare(left.load * right.slotCount, right.load * left.slotCount);
+        return order != 0 ? order : Integer.compare(left.sequenceNumber, right.sequenceNumber);
+    }
+
+    WorkerState addWorker(Registration registration, long nowMicros) {
+        WorkerState worker = new WorkerState(registration, registrationCount++, nowMicros);
+        workersById.put(worker.id, worker);
+        workersByLoad.add(worker);
+        slotCount += worker.slotCount;
+        return worker;
+    }
+
+    void removeWorker(WorkerState worker) {
+        worker.isRegistered = false;
+        workersById.remove(worker.id);
+        workersByLoad.remove(worker);
+        backoffWorkers.remove(worker);
+        drainingWorkers.remove(worker);
+        slotCount -= worker.slotCount;
+    }
+
+    @Nullable WorkerState findWorker(long workerId) {
+        return workersById.get(workerId);
+    }
+
+    Collection<WorkerState> getWorkers() {
+        return workersById.values();
+    }
+
+    /** Returns the workers that accept data, least loaded first. */
+    NavigableSet<WorkerState> getWorkersByLoad() {
+        return workersByLoad;
+    }
+
+    Collection<WorkerState> getDrainingWorkers() {
+        return drainingWorkers;
+    }
+
+    int getWorkerCount() {
+        return workersById.size();
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    void addLoad(WorkerState worker, int loadChange) {
+        workersByLoad.remove(worker);
+        worker.load += loadChange;
+        indexWorker(worker);
+    }
+
+    void markDraining(WorkerState worker, long revocationMicros) {
+        worker.isDraining = true;
+        worker.revocationMicros = revocationMicros;
+        drainingWorkers.add(worker);
+        indexWorker(worker);
+    }
+
+    void setQuarantined(WorkerState worker, boolean isQuarantined) {
+        worker.isQuarantined = isQuarantined;
+        indexWorker(worker);
+    }
+
+    /** Withholds work from a worker whose disk or network failed, for longer after each failure. */
+    void startBackoff(WorkerState worker, long nowMicros) {
+        if (worker.backoffEndMicros == 0) {
+            long backoffMicros = MIN_BACKOFF_MICROS << Math.min(worker.failureCount++, 10);
+            worker.backoffEndMicros = nowMicros + Math.min(backoffMicros, MAX_BACKOFF_MICROS);
+            backoffWorkers.add(worker);
+            indexWorker(worker);
+        }
+    }
+
+    void endExpiredBackoffs(long nowMicros) {
+        for (Iterator<WorkerState> workers = backoffWorkers.iterator(); workers.hasNext(); ) {
+            WorkerState worker = workers.next();
+            if (worker.backoffEndMicros <= nowMicros) {
+                worker.backoffEndMicros = 0;
+                workers.remove();
+                indexWorker(worker);
+            }
+        }
+    }
+
+    private void indexWorker(WorkerState worker) {
+        if (worker.acceptsData()) {
+            workersByLoad.add(worker);
+        } else {
+            workersByLoad.remove(worker);
+        }
+    }
+}

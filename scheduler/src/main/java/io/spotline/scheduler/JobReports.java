@@ -1,0 +1,115 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.protocol.message.WorkerStatus;
+import java.util.Locale;
+
+/** Builds the reports that users see. */
+final class JobReports {
+    private JobReports() {}
+
+    /** Returns the counters of {@code job}, without stages or history. */
+    static JobReport.Builder createSummary(JobRun job, long nowMicros) {
+        String state = job.stallReason.isEmpty() ? JobStates.RUNNING : JobStates.STALLED;
+        JobDefinition definition = job.submission.getDefinition();
+        return job.counters
+                .clone()
+                .setJobId(Identifiers.formatId(job.id))
+                .setName(definition.getName())
+                .setOutputUri(definition.getOutputUri())
+                .setPolicy(job.policy.getName())
+                .setSavedCheckpointCount(job.savedCheckpointCount)
+                .setSavedCheckpointBytes((double) job.savedCheckpointBytes)
+                .setState(job.isCommitDecided ? JobStates.COMMITTING : state)
+                .setStallReason(job.isCommitDecided ? "" : job.stallReason)
+                .setSubmittedEpochSeconds(job.submittedMicros / 1e6)
+                .setWallSeconds(job.getElapsedSeconds(nowMicros))
+                .setComputeSeconds(job.usefulMicros / 1e6 + job.counters.getRecomputedSeconds());
+    }
+
+    static JobReport.Builder createReport(JobRun job, long nowMicros) {
+        JobReport.Builder report = createSummary(job, nowMicros).mergeFrom(job.history.build());
+        job.stages.forEach(stage -> report.addStages(createStageReport(stage)));
+        return report;
+    }
+
+    private static StageReport createStageReport(StageRun stage) {
+        CheckpointState checkpointState =
+                stage.checkpointState == CheckpointState.PROPOSED
+                        ? CheckpointState.PENDING
+                        : stage.checkpointState;
+        StageReport.Builder report =
+                StageReport.newBuilder()
+                        .setStageIndex(stage.index)
+                        .setName(stage.plan.getName())
+                        .addAllOperatorNames(stage.plan.getOperatorNamesList())
+                        .setOutputKind(formatConstant(stage.plan.getOutputKind()))
+                        .setTaskCount(stage.partitions.size())
+                        .setFinishedTaskCount(stage.resultCount)
+                        .setRunningTaskCount(stage.attempts.size())
+                        .setRebuiltTaskCount(stage.rebuiltCount)
+                        .setRestoredTaskCount(stage.restoredCount)
+                        .setRawBytes((double) stage.rawBytes)
+                        .setStoredBytes((double) stage.storedBytes)
+                        .setSpilledBytes((double) stage.spilledBytes)
+                        .setComputeSeconds(stage.computeMicros / 1e6)
+                        .setStartSeconds(stage.job.getElapsedSeconds(stage.startMicros))
+                        .setEndSeconds(stage.job.getElapsedSeconds(stage.endMicros))
+                        .setCopyCount(stage.risk.chosenCopyCount)
+                        .setCheckpointState(formatConstant(checkpointState));
+        for (StageInput input : stage.plan.getInputsList()) {
+            report.addInputsBuilder()
+                    .setStageIndex(input.getStageIndex())
+                    .setKind(formatConstant(input.getKind()));
+        }
+        long sourceBytes = 0;
+        for (SourceTask task : stage.plan.getSource().getTasksList()) {
+            for (InputSplit split : task.getSplitsList()) {
+                sourceBytes += split.getEndOffset() - split.getStartOffset();
+            }
+        }
+        long recordCount = 0;
+        for (Partition partition : stage.partitions) {
+            recordCount += partition.recordCount;
+            if (partition.computeMicros / 1e6 > report.getMaxTaskSeconds()) {
+                report.setMaxTaskSeconds(partition.computeMicros / 1e6)
+                        .setSlowestPartitionIndex(partition.index);
+            }
+            if ((double) partition.rawBytes > report.getMaxPartitionBytes()) {
+                report.setMaxPartitionBytes((double) partition.rawBytes)
+                        .setLargestPartitionIndex(partition.index);
+            }
+        }
+        return report.setSourceBytes((double) sourceBytes)
+                .setRecordCount((double) recordCount)
+                .build();
+    }
+
+    /** Returns the last word of the constant's name in lower case. */
+    private static String formatConstant(Enum<?> constant) {
+        return constant.name()
+                .substring(constant.name().lastIndexOf('_') + 1)
+                .toLowerCase(Locale.ROOT);
+    }
+
+    static WorkerStatus createWorkerStatus(WorkerState worker, long nowMicros) {
+        return WorkerStatus.newBuilder()
+                .setWorkerId(Identifiers.formatId(worker.id))
+                .setAddress(worker.peer.getHost() + ":" + worker.peer.getPort())
+                .setPool(worker.pool)
+                .setSlotCount(worker.slotCount)
+                .setRunningTaskCount(Math.min(worker.load, worker.slotCount))
+                .setStoredBytes((double) worker.storedBytes)
+                .setDiskBudgetBytes((double) worker.diskBudgetBytes)
+                .setDraining(worker.isDraining)
+                .setAgeSeconds((nowMicros - worker.startMicros) / 1e6)
+                .build();
+    }
+}

@@ -1,0 +1,146 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.StageKey;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells readers where partitions are. All subscribers of a stage share one table and the same
+ * deltas. A delta is sent only when an advertised holder is gone or a lost partition is back, so
+ * making copies causes no traffic here.
+ */
+final class LocationPublisher {
+    private static final class Subscription {
+        final Set<WorkerState> subscribers = new LinkedHashSet<>();
+        final Set<Partition> changedPartitions = new LinkedHashSet<>();
+        @Nullable LocationUpdate table;
+    }
+
+    private final Map<StageRun, Subscription> subscriptionsByStage = new LinkedHashMap<>();
+    private final Outbox outbox;
+
+    LocationPublisher(Outbox outbox) {
+        this.outbox = outbox;
+    }
+
+    void subscribeToInputs(WorkerState worker, StageRun consumer) {
+        for (StageRun input : consumer.inputs) {
+            Subscription subscription =
+                    subscriptionsByStage.computeIfAbsent(input, _ -> new Subscription());
+            if (subscription.subscribers.add(worker)) {
+                if (subscription.table == null) {
+                    subscription.table = createUpdate(input, input.partitions, true);
+                }
+                outbox.getMessage(worker).addLocations(subscription.table);
+            }
+        }
+    }
+
+    /** Call after the holders of {@code partition} have changed. */
+    void updateHolders(Partition partition) {
+        Subscription subscription = subscriptionsByStage.get(partition.stage);
+        boolean isCurrent =
+                partition.primaryHolder != null
+                        && partition.holders.contains(partition.primaryHolder)
+                        && (partition.alternateHolder == null
+                                || partition.holders.contains(partition.alternateHolder));
+        if (subscription != null && !isCurrent) {
+            subscription.changedPartitions.add(partition);
+            subscription.table = null;
+        }
+    }
+
+    void removeWorker(WorkerState worker) {
+        subscriptionsByStage
+                .values()
+                .forEach(subscription -> subscription.subscribers.remove(worker));
+    }
+
+    void removeJob(JobRun job) {
+        subscriptionsByStage.keySet().removeIf(stage -> stage.job == job);
+    }
+
+    void publishDeltas() {
+        subscriptionsByStage.forEach(
+                (stage, subscription) -> {
+                    if (!subscription.changedPartitions.isEmpty()) {
+                        LocationUpdate delta =
+                                createUpdate(stage, subscription.changedPartitions, false);
+                        subscription.changedPartitions.clear();
+                        subscription.subscribers.forEach(
+                                worker -> outbox.getMessage(worker).addLocations(delta));
+                    }
+                });
+    }
+
+    /** Must be the last step of a pass, because workers apply releases after tables. */
+    void releaseUnreadStages() {
+        for (var entries = subscriptionsByStage.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<StageRun, Subscription> entry = entries.next();
+            if (!entry.getKey().isFrontier() && !entry.getKey().hasActiveReader()) {
+                StageKey key = createKey(entry.getKey());
+                entry.getValue()
+                        .subscribers
+                        .forEach(worker -> outbox.getMessage(worker).addReleasedInputs(key));
+                entries.remove();
+            }
+        }
+    }
+
+    private static StageKey createKey(StageRun stage) {
+        return StageKey.newBuilder().setJobId(stage.job.id).setStageIndex(stage.index).build();
+    }
+
+    private static LocationUpdate createUpdate(
+            StageRun stage, Collection<Partition> partitions, boolean isFullTable) {
+        LocationUpdate.Builder update = LocationUpdate.newBuilder().setStage(createKey(stage));
+        Map<WorkerState, Integer> peerNumbers = new HashMap<>();
+        for (Partition partition : partitions) {
+            partition.primaryHolder = chooseHolder(partition, partition.primaryHolder, null);
+            partition.alternateHolder =
+                    chooseHolder(partition, partition.alternateHolder, partition.primaryHolder);
+            if (isFullTable) {
+                update.addDigests(partition.digest);
+            } else {
+                update.addPartitionIndexes(partition.index);
+            }
+            update.addPrimaryHolders(addPeer(update, peerNumbers, partition.primaryHolder));
+            update.addAlternateHolders(addPeer(update, peerNumbers, partition.alternateHolder));
+        }
+        return update.build();
+    }
+
+    /** Keeps an advertised holder while it lasts, so that all subscribers agree on it. */
+    private static @Nullable WorkerState chooseHolder(
+            Partition partition, @Nullable WorkerState advertised, @Nullable WorkerState excluded) {
+        if (advertised != null
+                && advertised != excluded
+                && partition.holders.contains(advertised)) {
+            return advertised;
+        }
+        WorkerState choice = null;
+        for (WorkerState holder : partition.holders) {
+            if (holder != excluded
+                    && (choice == null || (choice.isDraining && !holder.isDraining))) {
+                choice = holder;
+            }
+        }
+        return choice;
+    }
+
+    private static int addPeer(
+            LocationUpdate.Builder update,
+            Map<WorkerState, Integer> peerNumbers,
+            @Nullable WorkerState worker) {
+        return worker == null
+                ? 0
+                : peerNumbers.computeIfAbsent(
+                        worker, _ -> update.addPeers(worker.peer).getPeersCount());
+    }
+}

@@ -1,0 +1,107 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Stage;
+
+/** Records which workers hold which partitions, and checks every reported digest. */
+final class PartitionCatalog {
+    private final Lineage lineage;
+    private final Attempts attempts;
+    private final LocationPublisher locations;
+    private final Replicator replicator;
+    private final JobProgress progress;
+    private final Outbox outbox;
+
+    PartitionCatalog(
+            Lineage lineage,
+            Attempts attempts,
+            LocationPublisher locations,
+            Replicator replicator,
+            JobProgress progress,
+            Outbox outbox) {
+        this.lineage = lineage;
+        this.attempts = attempts;
+        this.locations = locations;
+        this.replicator = replicator;
+        this.progress = progress;
+        this.outbox = outbox;
+    }
+
+    /**
+     * Accepts a partition that {@code worker} has computed or received, unless its digest differs.
+     */
+    void acceptPartition(Partition partition, PartitionInfo info, WorkerState worker) {
+        StageRun stage = partition.stage;
+        if (!partition.hasResult) {
+            JobProgress.recordResult(partition, info);
+        } else if (partition.digest != info.getDigest()) {
+            progress.failJob(stage.job, describeNondeterminism(partition, info));
+            return;
+        }
+        if (stage.isSink()) {
+            if (partition.objectId == 0) {
+                partition.objectId = info.getObjectId();
+            }
+            lineage.markChanged(partition);
+        } else {
+            addHolder(partition, worker);
+        }
+        if (partition.isAvailable()) {
+            partition.attempts.forEach(attempts::cancelAttempt);
+        }
+    }
+
+    void addHolder(Partition partition, WorkerState worker) {
+        if (worker.partitions.add(partition)) {
+            worker.storedBytes += partition.storedBytes;
+            partition.holders = ImmutableLists.addElement(partition.holders, worker);
+            if (!partition.stage.isRetained()) {
+                partition.stage.job.obsoleteStages.add(partition.stage);
+            }
+            announceHolders(partition, partition.holders.size() == 1);
+        }
+    }
+
+    void removeHolder(Partition partition, WorkerState worker) {
+        if (worker.partitions.remove(partition)) {
+            worker.storedBytes -= partition.storedBytes;
+            partition.holders = ImmutableLists.removeElement(partition.holders, worker);
+            announceHolders(partition, partition.holders.isEmpty());
+        }
+    }
+
+    void deleteCopy(Partition partition, WorkerState worker) {
+        outbox.getMessage(worker).addDeletedPartitions(partition.createKey());
+        removeHolder(partition, worker);
+    }
+
+    private void announceHolders(Partition partition, boolean hasAvailabilityChanged) {
+        if (hasAvailabilityChanged) {
+            lineage.markChanged(partition);
+            attempts.markAvailabilityChanged(partition.stage);
+        }
+        locations.updateHolders(partition);
+        replicator.markChanged(partition);
+    }
+
+    private static Failure describeNondeterminism(Partition partition, PartitionInfo info) {
+        Stage plan = partition.stage.plan;
+        String operatorNames = String.join(", ", plan.getOperatorNamesList());
+        return Failure.newBuilder()
+                .setMessage(
+                        String.format(
+                                "nondeterministic function: two runs of partition %d of %s gave different records (digests %s and %s)."
+                                        + " One of the operators [%s] depends on something other than its input, such as time, random numbers or shared state",
+                                partition.index,
+                                partition.stage,
+                                Identifiers.formatId(partition.digest),
+                                Identifiers.formatId(info.getDigest()),
+                                operatorNames))
+                .setStageName(plan.getName())
+                .setOperatorName(operatorNames)
+                .setInput("partition " + partition.index)
+                .build();
+    }
+}

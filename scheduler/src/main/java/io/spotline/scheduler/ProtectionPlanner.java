@@ -1,0 +1,111 @@
+package io.spotline.scheduler;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Feeds the policies with current estimates, whenever a job or the fleet has changed enough. */
+final class ProtectionPlanner {
+    /** Older stages keep their last figures, so one evaluation is independent of lineage depth. */
+    private static final int MAX_EVALUATED_STAGES = 64;
+
+    private static final int EVALUATIONS_PER_JOB = 1000;
+
+    /**
+     * Before much of a job is done, its duration is assumed to be at most this multiple of its age.
+     */
+    private static final double MAX_DURATION_FACTOR = 5;
+
+    private final Fleet fleet;
+    private final RevocationEstimator estimator;
+    private final StoreBandwidthEstimator bandwidth;
+    private final CopyPolicy copyPolicy;
+    private final CheckpointPolicy checkpointPolicy;
+    private final Outbox outbox;
+    private long nextEvaluationMicros;
+    private double unannouncedRate;
+
+    ProtectionPlanner(
+            Fleet fleet,
+            RevocationEstimator estimator,
+            StoreBandwidthEstimator bandwidth,
+            Replicator replicator,
+            CheckpointTransfers transfers,
+            Outbox outbox) {
+        this.fleet = fleet;
+        this.estimator = estimator;
+        this.bandwidth = bandwidth;
+        this.copyPolicy = new CopyPolicy(replicator);
+        this.checkpointPolicy = new CheckpointPolicy(transfers);
+        this.outbox = outbox;
+    }
+
+    void requestEvaluation() {
+        nextEvaluationMicros = 0;
+    }
+
+    double getUnannouncedRate() {
+        return unannouncedRate;
+    }
+
+    void evaluateIfDue(List<JobRun> jobs) {
+        long nowMicros = outbox.getNowMicros();
+        if (jobs.isEmpty() || nowMicros < nextEvaluationMicros || fleet.getWorkerCount() == 0) {
+            return;
+        }
+        double longestJobSeconds =
+                jobs.stream().mapToDouble(this::estimateJobSeconds).max().orElseThrow();
+        nextEvaluationMicros =
+                nowMicros + (long) Math.max(20_000, longestJobSeconds * 1e6 / EVALUATIONS_PER_JOB);
+        estimator.observeFleet(nowMicros, longestJobSeconds);
+        RevocationRates rates = estimator.estimateRates();
+        unannouncedRate = rates.unannouncedRate();
+        double diskBudgetBytes =
+                fleet.getWorkers().stream()
+                                .mapToDouble(worker -> (double) worker.diskBudgetBytes)
+                                .sum()
+                        / jobs.size();
+        for (JobRun job : jobs) {
+            double jobSeconds = estimateJobSeconds(job);
+            int levelCount = 1 + job.maxDepth;
+            CostModel model =
+                    new CostModel(
+                            rates,
+                            fleet.getWorkerCount(),
+                            Math.max(1, fleet.getSlotCount() / jobs.size()),
+                            bandwidth.getBytesPerSecond(),
+                            jobSeconds / levelCount,
+                            Math.max(
+                                    jobSeconds - job.getElapsedSeconds(nowMicros),
+                                    jobSeconds / levelCount),
+                            nowMicros);
+            List<StageRun> stages = selectStages(job);
+            copyPolicy.chooseCopyCounts(stages, model, diskBudgetBytes);
+            checkpointPolicy.chooseCheckpoints(job, stages, model);
+        }
+    }
+
+    private static List<StageRun> selectStages(JobRun job) {
+        NavigableSet<StageRun> stages = new TreeSet<>(JobRun.STAGE_ORDER);
+        job.retainedStages.descendingSet().stream()
+                .limit(MAX_EVALUATED_STAGES)
+                .forEach(stages::add);
+        stages.addAll(job.frontierStages);
+        return stages.stream().filter(stage -> stage.resultCount > 0).toList();
+    }
+
+    /** Extrapolates from the share of stages that are done. */
+    private double estimateJobSeconds(JobRun job) {
+        double doneStageCount = job.completedStageCount;
+        for (StageRun stage : job.runningStages) {
+            doneStageCount +=
+                    stage.isCompleted ? 0 : (double) stage.resultCount / stage.partitions.size();
+        }
+        double elapsedSeconds = Math.max(0.01, job.getElapsedSeconds(outbox.getNowMicros()));
+        double extrapolatedSeconds =
+                elapsedSeconds * job.stages.size() / Math.max(0.01, doneStageCount);
+        double boundSeconds =
+                MAX_DURATION_FACTOR * elapsedSeconds / Math.clamp(doneStageCount, 0.1, 1);
+        return Math.min(extrapolatedSeconds, Math.max(boundSeconds, estimator.getMeanJobSeconds()));
+    }
+}

@@ -1,0 +1,40 @@
+package io.spotline.scheduler;
+
+import java.util.Collection;
+
+/** Creates and connects the components of one scheduler. */
+final class SchedulerParts {
+    final Outbox outbox;
+    final Fleet fleet = new Fleet();
+    final Lineage lineage = new Lineage();
+    final RevocationEstimator estimator = new RevocationEstimator(fleet);
+    final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
+    final CopyPlacement placement = new CopyPlacement(fleet, estimator);
+    final LocationPublisher locations;
+    final Attempts attempts;
+    final Replicator replicator;
+    final JobProgress progress;
+    final PartitionCatalog catalog;
+    final CheckpointTransfers checkpoints;
+    final ProtectionPlanner planner;
+    final TaskDispatcher dispatcher;
+    final Speculator speculator;
+    final DiskReclaimer reclaimer;
+    final Accountant accountant;
+
+    SchedulerParts(long leaderEpoch, Collection<JobRun> jobs) {
+        outbox = new Outbox(leaderEpoch);
+        locations = new LocationPublisher(outbox);
+        attempts = new Attempts(fleet, lineage, locations, outbox);
+        replicator = new Replicator(placement, outbox);
+        progress = new JobProgress(lineage, outbox);
+        catalog = new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
+        checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
+        planner =
+                new ProtectionPlanner(fleet, estimator, bandwidth, replicator, checkpoints, outbox);
+        dispatcher = new TaskDispatcher(fleet, attempts, outbox);
+        speculator = new Speculator(fleet, attempts, outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement);
+        accountant = new Accountant(jobs, fleet, outbox);
+    }
+}

@@ -1,0 +1,118 @@
+package io.spotline.scheduler;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Uses idle slots for second attempts of tasks that are slow or likely to be lost. */
+final class Speculator {
+    private static final double STRAGGLER_FACTOR = 2.5;
+    private static final long MIN_STRAGGLER_MICROS = 500_000;
+
+    /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
+    private static final double HEDGING_LOSS_COUNT = 0.15;
+
+    private static final int SCANS_PER_TASK_TIME = 32;
+    private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final Outbox outbox;
+    private long nextScanMicros;
+
+    Speculator(Fleet fleet, Attempts attempts, Outbox outbox) {
+        this.fleet = fleet;
+        this.attempts = attempts;
+        this.outbox = outbox;
+    }
+
+    /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
+    void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
+        long nowMicros = outbox.getNowMicros();
+        if (nowMicros < nextScanMicros || findIdleWorker(null) == null) {
+            return;
+        }
+        long intervalMicros = MAX_SCAN_INTERVAL_MICROS;
+        List<Attempt> urgentAttempts = new ArrayList<>();
+        List<Attempt> hedgedAttempts = new ArrayList<>();
+        for (JobRun job : jobs) {
+            for (StageRun stage : job.runningStages) {
+                double meanMicros = stage.getMeanTaskMicros();
+                if (stage.resultCount > 0) {
+                    intervalMicros =
+                            Math.min(intervalMicros, (long) (meanMicros / SCANS_PER_TASK_TIME));
+                }
+                if (stage.isWideInputMissing()) {
+                    continue;
+                }
+                boolean isHedged =
+                        job.policy != PolicyKind.LINEAGE
+                                && !stage.usesStore()
+                                && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
+                                        > HEDGING_LOSS_COUNT;
+                for (Attempt attempt : stage.attempts) {
+                    if (attempt.isBlocked || attempt.partition.attempts.size() > 1) {
+                        continue;
+                    }
+                    if (isQueued(attempt)
+                            || isDoomed(attempt, meanMicros)
+                            || isStraggling(attempt, meanMicros)) {
+                        urgentAttempts.add(attempt);
+                    } else if (isHedged) {
+                        hedgedAttempts.add(attempt);
+                    }
+                }
+            }
+        }
+        nextScanMicros = nowMicros + intervalMicros;
+        // The latest attempts have the longest exposure ahead of them.
+        urgentAttempts.addAll(hedgedAttempts.reversed());
+        for (Attempt attempt : urgentAttempts) {
+            WorkerState worker = findIdleWorker(attempt.worker);
+            if (worker == null) {
+                return;
+            }
+            attempts.leaseTask(attempt.partition, worker);
+            if (isQueued(attempt)) {
+                attempts.cancelAttempt(attempt);
+            }
+        }
+    }
+
+    /** A sink's attempt that has left its slot to upload is still load, so it is not a queue. */
+    private static boolean isQueued(Attempt attempt) {
+        return !attempt.hasStarted
+                && attempt.worker.load > attempt.worker.slotCount
+                && !attempt.partition.stage.usesStore();
+    }
+
+    private boolean isDoomed(Attempt attempt, double meanMicros) {
+        long startMicros = attempt.hasStarted ? attempt.progressMicros : outbox.getNowMicros();
+        return attempt.worker.isDraining
+                && startMicros + 1.5 * meanMicros > attempt.worker.revocationMicros;
+    }
+
+    private boolean isStraggling(Attempt attempt, double meanMicros) {
+        StageRun stage = attempt.partition.stage;
+        // Time spent waiting for a saturated store says nothing about the worker, and a duplicate
+        // would add to that load.
+        boolean isTail =
+                stage.usesStore()
+                        ? stage.attempts.size() * 20 <= stage.resultCount + 20
+                        : stage.attempts.size() <= 4 * stage.resultCount;
+        double expectedMicros = Math.max(meanMicros, (double) attempt.partition.computeMicros);
+        return stage.resultCount > 0
+                && isTail
+                && outbox.getNowMicros() - attempt.progressMicros
+                        > STRAGGLER_FACTOR * expectedMicros + MIN_STRAGGLER_MICROS;
+    }
+
+    private @Nullable WorkerState findIdleWorker(@Nullable WorkerState excluded) {
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (worker != excluded) {
+                return worker.load < worker.slotCount ? worker : null;
+            }
+        }
+        return null;
+    }
+}

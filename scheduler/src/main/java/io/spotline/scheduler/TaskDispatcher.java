@@ -1,0 +1,223 @@
+package io.spotline.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Leases runnable tasks to workers: fairly among jobs, and by urgency within a job. */
+final class TaskDispatcher {
+    /** A draining worker gets a task only if its notice covers this many mean task times. */
+    private static final double DRAIN_SAFETY_FACTOR = 2;
+
+    /** Workers whose disks are this full get tasks only if all candidates are. */
+    private static final double FULL_DISK_SHARE = 0.9;
+
+    private static final int MAX_FULL_WORKER_SKIPS = 16;
+
+    /** For each stage with a narrow input, the tasks whose input each worker held at the start. */
+    private final Map<StageRun, Map<WorkerState, Deque<Partition>>> localTasksByStage =
+            new HashMap<>();
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final Outbox outbox;
+
+    TaskDispatcher(Fleet fleet, Attempts attempts, Outbox outbox) {
+        this.fleet = fleet;
+        this.attempts = attempts;
+        this.outbox = outbox;
+    }
+
+    void removeJob(JobRun job) {
+        localTasksByStage.keySet().removeIf(stage -> stage.job == job);
+    }
+
+    void dispatchTasks(List<JobRun> jobs) {
+        List<JobCursor> cursors = new ArrayList<>();
+        jobs.forEach(job -> cursors.add(new JobCursor(job)));
+        while (!cursors.isEmpty()) {
+            JobCursor cursor =
+                    Collections.min(
+                            cursors, Comparator.comparingInt(candidate -> candidate.job.load));
+            if (!cursor.leaseNextTask()) {
+                cursors.remove(cursor);
+            }
+        }
+        jobs.forEach(this::leaseBlockedRebuilds);
+    }
+
+    /** Returns whether {@code worker} should outlive a task of {@code stage} that starts now. */
+    static boolean canFinishTask(WorkerState worker, StageRun stage, long nowMicros) {
+        return !worker.isDraining
+                || (stage.resultCount > 0
+                        && nowMicros + DRAIN_SAFETY_FACTOR * stage.getMeanTaskMicros()
+                                < worker.revocationMicros);
+    }
+
+    /** Walks the runnable tasks of one job during one pass. */
+    private final class JobCursor {
+        final JobRun job;
+        private @Nullable StageRun stage;
+        private int nextRank;
+        private int runnableCount;
+
+        JobCursor(JobRun job) {
+            this.job = job;
+            enterStage(job.runnableStages.isEmpty() ? null : job.runnableStages.first());
+        }
+
+        private void enterStage(@Nullable StageRun nextStage) {
+            stage = nextStage;
+            nextRank = 0;
+            runnableCount = nextStage == null ? 0 : nextStage.runnableRanks.cardinality();
+        }
+
+        boolean leaseNextTask() {
+            for (StageRun current;
+                    (current = stage) != null;
+                    enterStage(job.runnableStages.higher(current))) {
+                if (runnableCount == 0) {
+                    job.runnableStages.remove(current);
+                    localTasksByStage.remove(current);
+                } else if (!current.isWideInputMissing()
+                        && !CheckpointPolicy.isWaitingForCheckpoint(current)) {
+                    // In a stage's last wave, a task that is queued on one worker would miss a slot
+                    // that frees up earlier on another.
+                    WorkerState worker =
+                            chooseWorker(
+                                    current,
+                                    runnableCount > fleet.getSlotCount() / 2
+                                            || current.isCompleted);
+                    if (worker == null) {
+                        return false;
+                    }
+                    Partition task = chooseTask(current, worker);
+                    if (task != null) {
+                        attempts.leaseTask(task, worker);
+                        runnableCount--;
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+
+        private @Nullable Partition chooseTask(StageRun current, WorkerState worker) {
+            if (current.hasNarrowInput()) {
+                Deque<Partition> localTasks =
+                        localTasksByStage
+                                .computeIfAbsent(current, TaskDispatcher::groupTasksByHolder)
+                                .get(worker);
+                for (Partition task;
+                        localTasks != null && (task = localTasks.pollLast()) != null; ) {
+                    if (current.runnableRanks.get(task.rank) && !current.isInputMissing(task)) {
+                        return task;
+                    }
+                }
+            }
+            for (int rank; (rank = current.runnableRanks.nextSetBit(nextRank)) >= 0; ) {
+                nextRank = rank + 1;
+                Partition task = current.partitionsByRank.get(rank);
+                if (!current.isInputMissing(task)) {
+                    return task;
+                }
+            }
+            return null;
+        }
+    }
+
+    private static Map<WorkerState, Deque<Partition>> groupTasksByHolder(StageRun stage) {
+        Map<WorkerState, Deque<Partition>> tasksByHolder = new HashMap<>();
+        stage.runnableRanks.stream()
+                .mapToObj(stage.partitionsByRank::get)
+                .forEach(
+                        task -> {
+                            for (WorkerState holder :
+                                    stage.findNarrowInputs(task).getFirst().holders) {
+                                tasksByHolder
+                                        .computeIfAbsent(holder, _ -> new ArrayDeque<>())
+                                        .add(task);
+                            }
+                        });
+        return tasksByHolder;
+    }
+
+    /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */
+    private @Nullable WorkerState chooseWorker(StageRun stage, boolean allowsQueueing) {
+        WorkerState choice = null;
+        int skipCount = 0;
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            int capacity =
+                    worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
+            if (worker.load >= capacity || skipCount++ == MAX_FULL_WORKER_SKIPS) {
+                break;
+            }
+            if (choice == null || worker.storedBytes < choice.storedBytes) {
+                choice = worker;
+            }
+            if (worker.getDiskShare() < FULL_DISK_SHARE) {
+                choice = worker;
+                break;
+            }
+        }
+        if ((choice == null || choice.load >= choice.slotCount) && stage.job.policy.makesCopies()) {
+            for (WorkerState worker : fleet.getDrainingWorkers()) {
+                if (worker.load < worker.slotCount
+                        && !worker.isQuarantined
+                        && worker.backoffEndMicros == 0
+                        && canFinishTask(worker, stage, outbox.getNowMicros())) {
+                    return worker;
+                }
+            }
+        }
+        return choice;
+    }
+
+    /**
+     * Leases the upper levels of a rebuild before their inputs are complete. They fetch what exists
+     * now, so later losses cannot restart the chain, and each starts as soon as its last input
+     * does.
+     */
+    private void leaseBlockedRebuilds(JobRun job) {
+        int leaseBudget = fleet.getSlotCount();
+        for (StageRun stage : job.runningStages) {
+            leaseBudget -= stage.isCompleted ? stage.attempts.size() : 0;
+        }
+        for (StageRun stage : job.runnableStages) {
+            if (!stage.isCompleted || leaseBudget <= 0) {
+                return;
+            }
+            if (stage.runnableRanks.isEmpty() || !stage.isWideInputMissing()) {
+                continue;
+            }
+            Map<WorkerState, Integer> leaseCounts = new HashMap<>();
+            stage.attempts.forEach(attempt -> leaseCounts.merge(attempt.worker, 1, Integer::sum));
+            PriorityQueue<WorkerState> workers =
+                    new PriorityQueue<>(
+                            Comparator.<WorkerState>comparingDouble(
+                                            worker ->
+                                                    (double) leaseCounts.getOrDefault(worker, 0)
+                                                            / worker.slotCount)
+                                    .thenComparingInt(worker -> worker.attemptsById.size())
+                                    .thenComparingInt(worker -> worker.sequenceNumber));
+            workers.addAll(fleet.getWorkersByLoad());
+            for (int rank;
+                    leaseBudget > 0
+                            && !workers.isEmpty()
+                            && (rank = stage.runnableRanks.nextSetBit(0)) >= 0;
+                    leaseBudget--) {
+                WorkerState worker = workers.remove();
+                attempts.leaseTask(stage.partitionsByRank.get(rank), worker);
+                leaseCounts.merge(worker, 1, Integer::sum);
+                workers.add(worker);
+            }
+        }
+    }
+}

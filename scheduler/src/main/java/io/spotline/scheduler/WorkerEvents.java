@@ -1,0 +1,197 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what workers report about their tasks and transfers. */
+final class WorkerEvents {
+    private static final int MAX_USER_ERROR_COUNT = 3;
+
+    private final Map<Long, JobRun> jobsById;
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final PartitionCatalog catalog;
+    private final Replicator replicator;
+    private final CheckpointTransfers checkpoints;
+    private final JobProgress progress;
+    private final ProtectionPlanner planner;
+    private final Outbox outbox;
+
+    WorkerEvents(Map<Long, JobRun> jobsById, SchedulerParts parts) {
+        this.jobsById = jobsById;
+        this.fleet = parts.fleet;
+        this.attempts = parts.attempts;
+        this.catalog = parts.catalog;
+        this.replicator = parts.replicator;
+        this.checkpoints = parts.checkpoints;
+        this.progress = parts.progress;
+        this.planner = parts.planner;
+        this.outbox = parts.outbox;
+    }
+
+    private @Nullable Partition findPartition(PartitionKey key) {
+        JobRun job = jobsById.get(key.getJobId());
+        return job == null ? null : job.findPartition(key);
+    }
+
+    /** Takes over the partitions and attempts that a registering worker already has. */
+    void adoptInventory(WorkerState worker, Registration registration) {
+        for (PartitionInfo info : registration.getPartitionsList()) {
+            Partition partition = findPartition(info.getKey());
+            if (partition == null) {
+                // Metadata that was recovered from the decision log can be older than the worker.
+                outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+                continue;
+            }
+            catalog.acceptPartition(partition, info, worker);
+            if (info.getObjectId() != 0
+                    && !partition.stage.isSink()
+                    && partition.digest == info.getDigest()) {
+                checkpoints.acceptObject(partition, info.getObjectId());
+            }
+        }
+        for (RunningTask task : registration.getTasksList()) {
+            Partition partition = findPartition(task.getKey());
+            if (partition == null || partition.isAvailable() || partition.isRestorable()) {
+                outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
+            } else {
+                // Whether it has a slot is unknown; assuming so keeps it from being moved.
+                attempts.addAttempt(task.getAttemptId(), partition, worker, task.getInputsFetched())
+                                .hasStarted =
+                        task.getInputsFetched();
+            }
+        }
+    }
+
+    void applyFetch(WorkerState worker, long attemptId, boolean hasStarted) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null && hasStarted) {
+            attempts.markStarted(attempt);
+        } else if (attempt != null) {
+            attempts.markFetched(attempt);
+        }
+    }
+
+    void applySuccess(WorkerState worker, TaskSucceeded result) {
+        Partition partition = findPartition(result.getPartition().getKey());
+        if (partition == null) {
+            return;
+        }
+        StageRun stage = partition.stage;
+        Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (attempt != null) {
+            attempts.removeAttempt(attempt);
+            if (partition.hasResult) {
+                stage.rebuiltCount++;
+                stage.job.counters.setRebuiltPartitionCount(
+                        stage.job.counters.getRebuiltPartitionCount() + 1);
+                stage.job.addRecomputedMicros(result.getPartition().getComputeMicros());
+            }
+        }
+        worker.failureCount = 0;
+        stage.job.jarHolder = worker;
+        if (stage.resultCount == 0) {
+            planner.requestEvaluation();
+        }
+        if (!worker.isQuarantined) {
+            catalog.acceptPartition(partition, result.getPartition(), worker);
+        }
+    }
+
+    void applyFailure(WorkerState worker, TaskFailed result) {
+        Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (attempt == null) {
+            return;
+        }
+        Partition partition = attempt.partition;
+        JobRun job = partition.stage.job;
+        attempts.removeAttempt(attempt);
+        job.addRecomputedMicros(result.getComputeMicros());
+        Failure.Builder failure =
+                result.getFailure().toBuilder().setStageName(partition.stage.plan.getName());
+        outbox.logMessage(
+                job.id,
+                "partition "
+                        + partition.index
+                        + " of "
+                        + partition.stage
+                        + " failed on "
+                        + worker
+                        + ": "
+                        + failure.getMessage());
+        switch (result.getKind()) {
+            case FAILURE_KIND_FATAL ->
+                    progress.failJob(
+                            job, failure.setAttemptCount(partition.userErrorCount + 1).build());
+            case FAILURE_KIND_USER_ERROR -> {
+                // A revocation also signals the commands that a task has started.
+                if (!worker.isDraining && ++partition.userErrorCount >= MAX_USER_ERROR_COUNT) {
+                    progress.failJob(
+                            job, failure.setAttemptCount(partition.userErrorCount).build());
+                }
+            }
+            case FAILURE_KIND_TRANSIENT, FAILURE_KIND_CANCELLED, UNRECOGNIZED -> {
+                worker.lastFailure = failure.getMessage();
+                fleet.startBackoff(worker, outbox.getNowMicros());
+            }
+        }
+    }
+
+    void applyTransfer(WorkerState worker, TransferFinished result) {
+        Partition partition = findPartition(result.getPartition().getKey());
+        if (partition == null) {
+            return;
+        }
+        boolean isSuccess = result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
+        switch (result.getKind()) {
+            case TRANSFER_KIND_COPY -> {
+                replicator.finishCopy(worker, result.getTransferId(), isSuccess);
+                JobReport.Builder counters = partition.stage.job.counters;
+                counters.setCopiedBytes(
+                        counters.getCopiedBytes()
+                                + (isSuccess ? (double) partition.storedBytes : 0));
+            }
+            case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
+            case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);
+            case UNRECOGNIZED -> {}
+        }
+        if (isSuccess
+                && result.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
+                && !worker.isQuarantined) {
+            catalog.acceptPartition(partition, result.getPartition(), worker);
+        }
+    }
+
+    void applyCorruption(WorkerState worker, PartitionKey key) {
+        Partition partition = findPartition(key);
+        if (partition == null) {
+            return;
+        }
+        worker.quarantinedPartitions.remove(partition);
+        if (worker.partitions.contains(partition)) {
+            JobRun job = partition.stage.job;
+            job.counters.setCorruptPartitionCount(job.counters.getCorruptPartitionCount() + 1);
+            outbox.logMessage(
+                    job.id,
+                    "the file of partition "
+                            + partition.index
+                            + " of "
+                            + partition.stage
+                            + " on "
+                            + worker
+                            + " is corrupt or absent");
+            catalog.removeHolder(partition, worker);
+        }
+    }
+}

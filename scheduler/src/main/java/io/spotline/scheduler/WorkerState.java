@@ -1,0 +1,80 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** One registration of a worker. A worker that registers again gets a new instance. */
+final class WorkerState {
+    final long id;
+    final Peer peer;
+    final String pool;
+    final int slotCount;
+    final long diskBudgetBytes;
+    final long startMicros;
+
+    /** Increases with each registration; breaks ties deterministically. */
+    final int sequenceNumber;
+
+    final Map<Long, Attempt> attemptsById = new LinkedHashMap<>();
+    final Set<Partition> partitions = new LinkedHashSet<>();
+
+    boolean isRegistered = true;
+    boolean isDraining;
+    boolean isQuarantined;
+    boolean reachesStore = true;
+    long revocationMicros;
+
+    /** The number of attempts that are not blocked. */
+    int load;
+
+    long storedBytes;
+
+    /** Transient failures since the last success, and the time until which no work is assigned. */
+    int failureCount;
+
+    long backoffEndMicros;
+    String lastFailure = "";
+
+    /** What the worker held when its quarantine began. */
+    final Set<Partition> quarantinedPartitions = new LinkedHashSet<>();
+
+    int quarantineCount;
+
+    WorkerState(Registration registration, int sequenceNumber, long nowMicros) {
+        this.id = registration.getPeer().getWorkerId();
+        this.peer = registration.getPeer();
+        this.pool = registration.getPool();
+        this.slotCount = Math.max(1, registration.getSlotCount());
+        this.diskBudgetBytes =
+                registration.getDiskBudgetBytes() > 0
+                        ? registration.getDiskBudgetBytes()
+                        : Long.MAX_VALUE;
+        this.startMicros = nowMicros - registration.getUptimeMicros();
+        this.sequenceNumber = sequenceNumber;
+    }
+
+    /** Returns whether the worker is a sensible destination for data. */
+    boolean acceptsData() {
+        return isRegistered && !isDraining && !isQuarantined && backoffEndMicros == 0;
+    }
+
+    void removeJob(JobRun job) {
+        partitions.removeIf(partition -> partition.stage.job == job);
+        quarantinedPartitions.removeIf(partition -> partition.stage.job == job);
+        storedBytes = partitions.stream().mapToLong(partition -> partition.storedBytes).sum();
+    }
+
+    double getDiskShare() {
+        return (double) storedBytes / diskBudgetBytes;
+    }
+
+    @Override
+    public String toString() {
+        return "worker " + Identifiers.formatId(id) + " in pool " + pool;
+    }
+}
