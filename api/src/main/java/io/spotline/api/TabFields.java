@@ -2,13 +2,9 @@ package io.spotline.api;
 
 import java.util.Arrays;
 
-/**
- * The tab-separated fields of a {@link LineReader}'s current line. Field indexes start at 0; error
- * messages count columns from 1.
- */
-public final class TabFields {
+/** The tab-separated fields of a {@link LineReader}'s current line. Quotes are ordinary text. */
+public final class TabFields extends Fields {
     private static final int MAX_SAFE_DIGIT_COUNT = 18;
-    private static final int MAX_QUOTED_LENGTH = 80;
 
     private final LineReader lines;
     // Field i spans boundaries[i] to boundaries[i + 1] - 1.
@@ -46,22 +42,25 @@ public final class TabFields {
         return getEnd(index) - boundaries[index];
     }
 
-    /** Returns whether the field is absent, empty or exactly {@code placeholder}. */
-    public boolean isMissing(int index, char placeholder) {
+    /** Returns whether the field is absent, empty or a single period. */
+    @Override
+    public boolean isNull(int index) {
         return index >= fieldCount
                 || getLength(index) == 0
-                || (getLength(index) == 1 && lines.getBuffer()[boundaries[index]] == placeholder);
+                || (getLength(index) == 1 && lines.getBuffer()[boundaries[index]] == '.');
     }
 
+    @Override
     public String decodeString(int index) {
         return lines.decodeRange(boundaries[index], getEnd(index));
     }
 
+    @Override
     public byte[] copyBytes(int index) {
         return Arrays.copyOfRange(lines.getBuffer(), boundaries[index], getEnd(index));
     }
 
-    /** Parses a decimal integer between {@code min} and {@code max} inclusive. */
+    @Override
     public long parseInteger(int index, long min, long max) {
         byte[] buffer = lines.getBuffer();
         int end = getEnd(index);
@@ -75,40 +74,12 @@ public final class TabFields {
                 return value;
             }
         }
-        try {
-            value = Long.parseLong(decodeString(index).strip());
-        } catch (NumberFormatException exception) {
-            throw createException(index, "an integer");
-        }
-        if (value < min || value > max) {
-            throw createException(index, "an integer from " + min + " to " + max);
-        }
-        return value;
+        return super.parseInteger(index, min, max);
     }
 
-    /** Parses a number with a decimal point, an optional exponent, NaN or Infinity. */
-    public double parseDouble(int index) {
-        String text = decodeString(index).strip();
-        try {
-            double value = Double.parseDouble(text);
-            // Double.parseDouble also accepts Java's type suffixes, as in "5d".
-            if ("dDfF".indexOf(text.charAt(text.length() - 1)) < 0) {
-                return value;
-            }
-        } catch (NumberFormatException exception) {
-            throw createException(index, "a number");
-        }
-        throw createException(index, "a number without a suffix");
-    }
-
-    /** Returns an exception that names the line, the column, its value and {@code expected}. */
-    public MalformedRecordException createException(int index, String expected) {
-        String value = decodeString(index);
-        if (value.length() > MAX_QUOTED_LENGTH) {
-            value = value.substring(0, MAX_QUOTED_LENGTH) + "...";
-        }
-        return lines.createException(
-                "column %d is \"%s\", expected %s".formatted(index + 1, value, expected));
+    @Override
+    protected MalformedRecordException createRowException(String cause) {
+        return lines.createException(cause);
     }
 
     private int getEnd(int index) {

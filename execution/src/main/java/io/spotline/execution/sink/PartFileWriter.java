@@ -2,6 +2,8 @@ package io.spotline.execution.sink;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import io.spotline.api.OutputOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,12 +20,30 @@ public final class PartFileWriter<T> implements Closeable {
     private final LineFormat<T> format;
     private final LineBuffer buffer = new LineBuffer();
     private final HashingOutput file;
+    private final OutputStream content;
     private long recordCount;
 
-    /** Creates or truncates {@code outputFile}. */
+    /** Creates or truncates {@code outputFile}, without compression or a header. */
     public PartFileWriter(Path outputFile, LineFormat<T> format) throws IOException {
+        this(outputFile, format, OutputOptions.DEFAULT, 0);
+    }
+
+    /** Creates or truncates {@code outputFile}, which is part {@code partIndex} of its output. */
+    public PartFileWriter(
+            Path outputFile, LineFormat<T> format, OutputOptions options, int partIndex)
+            throws IOException {
         this.format = format;
         this.file = new HashingOutput(Files.newOutputStream(outputFile));
+        this.content =
+                switch (options.compression()) {
+                    case NONE -> file;
+                    case GZIP -> GzipMemberOutput.createGzipOutput(file);
+                    case BGZF -> GzipMemberOutput.createBgzfOutput(file);
+                    case ZSTD -> new ZstdOutputStreamNoFinalizer(file).setChecksum(true);
+                };
+        if (partIndex == 0 || options.repeatsHeader()) {
+            options.header().lines().forEach(buffer::appendLine);
+        }
     }
 
     /** Throws {@link IllegalArgumentException} if a TSV value contains a tab or line break. */
@@ -31,13 +51,13 @@ public final class PartFileWriter<T> implements Closeable {
         format.appendLine(record, buffer);
         recordCount++;
         if (buffer.getLength() >= FLUSH_BYTES) {
-            buffer.drainTo(file);
+            buffer.drainTo(content);
         }
     }
 
     /** Writes the remaining bytes and closes the file. */
     public Summary finishFile() throws IOException {
-        buffer.drainTo(file);
+        buffer.drainTo(content);
         close();
         return new Summary(file.length, recordCount, file.hash.getAsLong());
     }
@@ -45,7 +65,7 @@ public final class PartFileWriter<T> implements Closeable {
     /** Closes the file, which is incomplete unless {@link #finishFile} has returned. */
     @Override
     public void close() throws IOException {
-        file.close();
+        content.close();
     }
 
     private static final class HashingOutput extends OutputStream {

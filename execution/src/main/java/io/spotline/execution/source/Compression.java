@@ -1,8 +1,10 @@
 package io.spotline.execution.source;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
-/** The compression of an input object. */
+/** The compression of an input object. All buffers are little-endian. */
 enum Compression {
     NONE,
     GZIP,
@@ -12,20 +14,22 @@ enum Compression {
     /** The number of leading bytes that identify a compression. */
     static final int SIGNATURE_BYTES = 16;
 
+    static final short GZIP_MAGIC = (short) 0x8B1F;
+
     private static final List<String> SUFFIXES = List.of(".gz", ".bgz", ".bgzf", ".bam", ".zst");
 
     /** Identifies the compression from an object's first {@link #SIGNATURE_BYTES} or all bytes. */
     static Compression identifyCompression(byte[] prefix) {
-        if (prefix.length >= SIGNATURE_BYTES && isBgzfHeader(prefix, 0)) {
+        ByteBuffer bytes = wrapBytes(prefix);
+        if (prefix.length >= SIGNATURE_BYTES && isBgzfHeader(bytes, 0)) {
             return BGZF;
         }
-        if (prefix.length >= 2 && isGzipHeader(prefix, 0)) {
+        if (prefix.length >= Short.BYTES && bytes.getShort(0) == GZIP_MAGIC) {
             return GZIP;
         }
         if (prefix.length >= Integer.BYTES) {
-            int magic = readShort(prefix, 0) | (readShort(prefix, 2) << 16);
-            boolean isSkippableFrame = (magic & 0xFFFFFFF0) == 0x184D2A50;
-            if (magic == 0xFD2FB528 || isSkippableFrame) {
+            boolean isSkippableFrame = (bytes.getInt(0) & 0xFFFFFFF0) == 0x184D2A50;
+            if (bytes.getInt(0) == 0xFD2FB528 || isSkippableFrame) {
                 return ZSTD;
             }
         }
@@ -36,21 +40,14 @@ enum Compression {
         return SUFFIXES.stream().anyMatch(uri::endsWith);
     }
 
-    static boolean isGzipHeader(byte[] bytes, int offset) {
-        return readShort(bytes, offset) == 0x8B1F;
-    }
-
     /** Tests for a gzip header whose only extra subfield is the block size ("BC"). */
-    static boolean isBgzfHeader(byte[] bytes, int offset) {
-        return isGzipHeader(bytes, offset)
-                && readShort(bytes, offset + 2) == 0x0408
-                && readShort(bytes, offset + 10) == 6
-                && readShort(bytes, offset + 12) == 0x4342
-                && readShort(bytes, offset + 14) == 2;
+    static boolean isBgzfHeader(ByteBuffer bytes, int index) {
+        return bytes.getInt(index) == 0x04088B1F
+                && bytes.getShort(index + 10) == 6
+                && bytes.getInt(index + 12) == 0x00024342;
     }
 
-    /** Reads an unsigned little-endian 16-bit integer. */
-    static int readShort(byte[] bytes, int offset) {
-        return Byte.toUnsignedInt(bytes[offset]) | (Byte.toUnsignedInt(bytes[offset + 1]) << 8);
+    static ByteBuffer wrapBytes(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 }

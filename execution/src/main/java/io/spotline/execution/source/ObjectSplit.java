@@ -1,12 +1,12 @@
 package io.spotline.execution.source;
 
 import io.spotline.api.FileSplit;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.api.SplitInputStream;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 
 /** A byte range of a stored object, as formats see it. */
 record ObjectSplit(InputSplit split, TaskEnvironment environment) implements FileSplit {
@@ -34,14 +34,54 @@ record ObjectSplit(InputSplit split, TaskEnvironment environment) implements Fil
 
     @Override
     public SplitInputStream openContent() throws IOException {
-        if (split.getBgzf()) {
-            throw new UnsupportedOperationException("BGZF splits: " + split.getUri());
+        StoredInput stored = new StoredInput(split, environment, split.getStartOffset());
+        try {
+            if (isWholeFile()) {
+                return openWholeFile(stored);
+            }
+            return split.getBgzf() ? openBgzfPart(stored) : openPlain(stored);
+        } catch (IOException | RuntimeException exception) {
+            stored.close();
+            throw exception;
         }
-        InputStream stored = environment.openSource(split, split.getStartOffset());
-        if (isWholeFile() && split.getUri().endsWith(".gz")) {
-            return new PlainContent(new GZIPInputStream(stored, 1 << 16), 0, Long.MAX_VALUE);
+    }
+
+    private SplitInputStream openWholeFile(StoredInput stored) throws IOException {
+        long length = split.getObjectLength();
+        if (length < Integer.BYTES && Compression.hasCompressedSuffix(split.getUri())) {
+            throw new MalformedRecordException(
+                    "the file is truncated: " + length + " bytes cannot be compressed data");
         }
+        byte[] prefix = stored.peekBytes(Compression.SIGNATURE_BYTES);
+        return switch (Compression.identifyCompression(prefix)) {
+            case NONE -> openPlain(stored);
+            case GZIP -> new GzipContent(stored, length, environment.getMemoryBudgetBytes());
+            case BGZF -> new GzipContent(stored, length, /* memoryBudgetBytes= */ 0);
+            case ZSTD -> new ZstdContent(stored);
+        };
+    }
+
+    private SplitInputStream openPlain(StoredInput stored) {
         return new PlainContent(
                 stored, split.getStartOffset(), split.getEndOffset() - split.getStartOffset());
+    }
+
+    /**
+     * A BGZF split extends from the first header at or after its start offset to the first one at
+     * or after its end offset. The reader verifies that the latter is a block boundary, which by
+     * induction proves the same of every split's start.
+     */
+    private SplitInputStream openBgzfPart(StoredInput stored) throws IOException {
+        if (!stored.skipToBgzfHeader(split.getEndOffset())) {
+            stored.close();
+            return new PlainContent(InputStream.nullInputStream(), split.getStartOffset(), 0);
+        }
+        long endOffset = split.getObjectLength();
+        try (StoredInput following = new StoredInput(split, environment, split.getEndOffset())) {
+            if (following.skipToBgzfHeader(endOffset)) {
+                endOffset = following.getOffset();
+            }
+        }
+        return new GzipContent(stored, endOffset, /* memoryBudgetBytes= */ 0);
     }
 }

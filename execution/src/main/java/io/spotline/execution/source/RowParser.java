@@ -2,7 +2,8 @@ package io.spotline.execution.source;
 
 import static java.lang.invoke.MethodType.methodType;
 
-import io.spotline.api.TabFields;
+import io.spotline.api.Fields;
+import io.spotline.api.MalformedRecordException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -10,14 +11,18 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** Builds records from the fields of a row, through one method handle that the JIT inlines. */
 final class RowParser<T> {
     private final Class<T> type;
     private final MethodHandle parseRow;
 
-    /** Component {@code i} of {@code type} is read from field {@code fieldIndexes[i]}. */
-    RowParser(Class<T> type, int[] fieldIndexes) {
+    /** Throws {@link IllegalArgumentException} unless {@code type} is a record of scalars. */
+    RowParser(Class<T> type) {
+        if (!type.isRecord()) {
+            throw new IllegalArgumentException("type=" + type.getName() + " is not a record");
+        }
         this.type = type;
         RecordComponent[] components = type.getRecordComponents();
         try {
@@ -25,41 +30,71 @@ final class RowParser<T> {
             Class<?>[] componentTypes = new Class<?>[components.length];
             for (int index = 0; index < components.length; index++) {
                 componentTypes[index] = components[index].getType();
-                parsers[index] =
+                MethodHandle getFieldIndex =
                         MethodHandles.insertArguments(
-                                createFieldParser(components[index]), 1, fieldIndexes[index]);
+                                MethodHandles.arrayElementGetter(int[].class), 1, index);
+                parsers[index] =
+                        MethodHandles.filterArguments(
+                                createFieldParser(components[index]), 1, getFieldIndex);
             }
             Constructor<T> constructor = type.getDeclaredConstructor(componentTypes);
             constructor.setAccessible(true);
             MethodHandle createRecord =
-                    MethodHandles.filterArguments(
-                            MethodHandles.lookup().unreflectConstructor(constructor), 0, parsers);
-            this.parseRow =
-                    MethodHandles.permuteArguments(
-                                    createRecord,
-                                    methodType(type, TabFields.class),
-                                    new int[components.length])
-                            .asType(methodType(Object.class, TabFields.class));
+                    MethodHandles.dropArguments(
+                            MethodHandles.lookup().unreflectConstructor(constructor),
+                            components.length,
+                            Fields.class,
+                            int[].class);
+            for (int index = components.length - 1; index >= 0; index--) {
+                createRecord = MethodHandles.foldArguments(createRecord, index, parsers[index]);
+            }
+            this.parseRow = createRecord.asType(createRecord.type().changeReturnType(Object.class));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot construct " + type.getName(), exception);
         }
     }
 
-    static List<String> getComponentNames(Class<?> type) {
-        if (!type.isRecord()) {
-            throw new IllegalArgumentException("type=" + type.getName() + " is not a record");
-        }
+    List<String> getComponentNames() {
         return Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList();
     }
 
-    T parseRow(TabFields fields) {
+    /**
+     * Returns the index in {@code header} of each component. Names match regardless of case and
+     * punctuation, so {@code Sample ID} and {@code sample_id} match {@code sampleId}.
+     */
+    int[] findFieldIndexes(List<String> header) {
+        List<String> columnNames = header.stream().map(RowParser::normalizeName).toList();
+        List<String> componentNames = getComponentNames();
+        int[] fieldIndexes = new int[componentNames.size()];
+        for (int index = 0; index < fieldIndexes.length; index++) {
+            String name = normalizeName(componentNames.get(index));
+            fieldIndexes[index] = columnNames.indexOf(name);
+            if (fieldIndexes[index] < 0 || fieldIndexes[index] != columnNames.lastIndexOf(name)) {
+                throw new MalformedRecordException(
+                        "the header has %s column \"%s\"; check the separator and that the header is the first line. Found %d columns: %.500s"
+                                .formatted(
+                                        fieldIndexes[index] < 0 ? "no" : "more than one",
+                                        componentNames.get(index),
+                                        header.size(),
+                                        header));
+            }
+        }
+        return fieldIndexes;
+    }
+
+    /** Reads component {@code i} from field {@code fieldIndexes[i]}. */
+    T parseRow(Fields fields, int[] fieldIndexes) {
         try {
-            return type.cast((Object) parseRow.invokeExact(fields));
+            return type.cast((Object) parseRow.invokeExact(fields, fieldIndexes));
         } catch (RuntimeException | Error exception) {
             throw exception;
         } catch (Throwable exception) {
             throw new UndeclaredThrowableException(exception);
         }
+    }
+
+    private static String normalizeName(String name) {
+        return name.replaceAll("[^\\p{L}\\p{N}]", "").toLowerCase(Locale.ROOT);
     }
 
     /** Returns a handle from the fields and a field index to the component's type. */
@@ -103,6 +138,6 @@ final class RowParser<T> {
                         FieldParsers.class,
                         name,
                         methodType(result, leadingTypes)
-                                .appendParameterTypes(TabFields.class, int.class));
+                                .appendParameterTypes(Fields.class, int.class));
     }
 }

@@ -4,21 +4,35 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TabFields;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** Tab-separated lines without a header; columns map to record components by position. */
+/**
+ * Tab-separated lines without quoting. Empty lines are skipped. Construction throws {@link
+ * IllegalArgumentException} unless the type is a record of scalars.
+ */
 public final class TsvFormat<T> implements InputFormat<T> {
     private final Class<T> type;
-    private final int columnCount;
     private final RowParser<T> parser;
+    private final boolean hasHeader;
 
-    /** Throws {@link IllegalArgumentException} unless {@code type} is a record of scalars. */
+    /** Reads files without a header; columns map to components by position. */
     public TsvFormat(Class<T> type) {
+        this(type, false);
+    }
+
+    private TsvFormat(Class<T> type, boolean hasHeader) {
         this.type = type;
-        this.columnCount = RowParser.getComponentNames(type).size();
-        this.parser = new RowParser<>(type, IntStream.range(0, columnCount).toArray());
+        this.parser = new RowParser<>(type);
+        this.hasHeader = hasHeader;
+    }
+
+    /** Reads files whose first line is a header; columns map to components by name. */
+    public static <T> TsvFormat<T> createHeaderFormat(Class<T> type) {
+        return new TsvFormat<>(type, true);
     }
 
     @Override
@@ -34,19 +48,35 @@ public final class TsvFormat<T> implements InputFormat<T> {
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         try (LineReader lines = LineReader.open(split)) {
+            List<String> columnNames = parser.getComponentNames();
+            int[] fieldIndexes = IntStream.range(0, columnNames.size()).toArray();
+            if (hasHeader) {
+                columnNames = split.isFirst() ? readHeader(lines) : readHeader(split);
+                fieldIndexes = parser.findFieldIndexes(columnNames);
+            }
             TabFields fields = new TabFields(lines);
             while (lines.readNonEmptyLine()) {
                 int fieldCount = fields.splitLine();
-                if (fieldCount != columnCount) {
+                if (fieldCount != columnNames.size()) {
                     throw lines.createException(
-                            "found %d tab-separated columns, expected %d: %s"
-                                    .formatted(
-                                            fieldCount,
-                                            columnCount,
-                                            RowParser.getComponentNames(type)));
+                            "found %d tab-separated columns, expected %d: %.500s"
+                                    .formatted(fieldCount, columnNames.size(), columnNames));
                 }
-                output.emit(parser.parseRow(fields));
+                output.emit(parser.parseRow(fields, fieldIndexes));
             }
         }
+    }
+
+    private static List<String> readHeader(FileSplit split) throws IOException {
+        try (LineReader lines = LineReader.open(split.getWholeFile())) {
+            return readHeader(lines);
+        }
+    }
+
+    private static List<String> readHeader(LineReader lines) throws IOException {
+        if (!lines.readLine()) {
+            throw new MalformedRecordException("the file is empty, expected a header");
+        }
+        return List.of(lines.decodeLine().split("\t", -1));
     }
 }

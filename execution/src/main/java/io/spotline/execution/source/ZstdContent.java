@@ -1,0 +1,46 @@
+package io.spotline.execution.source;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdIOException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.spotline.api.MalformedRecordException;
+import io.spotline.api.SplitInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** The content of a whole zstd file, which can have several frames. */
+final class ZstdContent extends SplitInputStream {
+    private final StoredInput stored;
+    private final InputStream content;
+
+    ZstdContent(StoredInput stored) throws IOException {
+        this.stored = stored;
+        this.content = new ZstdInputStreamNoFinalizer(stored, RecyclingBufferPool.INSTANCE);
+    }
+
+    @Override
+    public long getSplitLength() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public String describeOffset(long offset) {
+        return "decompressed byte offset " + offset;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+        try {
+            return content.read(target, offset, length);
+        } catch (ZstdIOException exception) {
+            throw new MalformedRecordException(
+                    "corrupt or truncated zstd data before byte offset %d: %s"
+                            .formatted(stored.getOffset(), exception.getMessage()));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        content.close();
+    }
+}

@@ -1,0 +1,86 @@
+package io.spotline.execution.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.api.InputFormat;
+import io.spotline.execution.TaskEnvironment;
+import io.spotline.protocol.message.InputSplit;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One input object and the environment that serves it. */
+public class InMemoryObject implements TaskEnvironment {
+    static final String URI = "s3://bucket/input";
+
+    private final byte[] bytes;
+    private final long memoryBudgetBytes;
+
+    public InMemoryObject(byte[] bytes, long memoryBudgetBytes) {
+        this.bytes = bytes;
+        this.memoryBudgetBytes = memoryBudgetBytes;
+    }
+
+    public InMemoryObject(byte[] bytes) {
+        this(bytes, 64 << 20);
+    }
+
+    InMemoryObject(String text) {
+        this(text.getBytes(UTF_8));
+    }
+
+    public <T> List<T> readRecords(InputFormat<T> format) throws IOException {
+        return readRecords(format, Integer.MAX_VALUE);
+    }
+
+    /** Reads all splits of {@code splitBytes} stored bytes, in order. */
+    public <T> List<T> readRecords(InputFormat<T> format, int splitBytes) throws IOException {
+        List<T> records = new ArrayList<>();
+        for (long offset = 0; offset == 0 || offset < bytes.length; offset += splitBytes) {
+            InputSplit split =
+                    InputSplit.newBuilder()
+                            .setUri(URI)
+                            .setObjectLength(bytes.length)
+                            .setStartOffset(offset)
+                            .setEndOffset(Math.min(offset + splitBytes, bytes.length))
+                            .setBgzf(Compression.identifyCompression(bytes) == Compression.BGZF)
+                            .build();
+            SourceReader.readSplit(split, format, this, records::add);
+        }
+        return records;
+    }
+
+    @Override
+    public InputStream openSource(InputSplit split, long offset) throws IOException {
+        return new ByteArrayInputStream(bytes, (int) offset, bytes.length - (int) offset);
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return memoryBudgetBytes;
+    }
+
+    @Override
+    public List<MemorySegment> getInputSegments(int inputIndex) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Path getScratchDirectory() throws IOException {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Path getOutputFile() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return false;
+    }
+}

@@ -1,0 +1,130 @@
+package io.spotline.execution.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.api.MalformedRecordException;
+import java.io.IOException;
+import java.time.DayOfWeek;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableFormatsTest {
+    private record Sample(int sampleId, String name) {}
+
+    private record Scalars(
+            long a, short b, Byte c, double d, Float e, boolean f, char g, DayOfWeek h, byte[] i) {}
+
+    private record Nested(List<String> names) {}
+
+    @Test
+    void parsesEveryScalarType() throws IOException {
+        String line = "-9223372036854775808\t+7\t.\t1e-3\t0.5\tTRUE\té\tMONDAY\tACGT\n";
+
+        assertThat(new InMemoryObject(line).readRecords(new TsvFormat<>(Scalars.class)))
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(
+                        new Scalars(
+                                Long.MIN_VALUE,
+                                (short) 7,
+                                null,
+                                0.001,
+                                0.5f,
+                                true,
+                                'é',
+                                DayOfWeek.MONDAY,
+                                new byte[] {'A', 'C', 'G', 'T'}));
+    }
+
+    @Test
+    void readsHeaderAndRowsAtEverySplitSize() throws IOException {
+        String text = "\uFEFFName\tunused\tSample ID\r\nx\t\t1\r\n\r\n.\t\t2\r\n\t\t3\r\n\r\n";
+
+        for (int splitBytes = 1; splitBytes < 60; splitBytes++) {
+            assertThat(
+                            new InMemoryObject(text)
+                                    .readRecords(
+                                            TsvFormat.createHeaderFormat(Sample.class), splitBytes))
+                    .containsExactly(new Sample(1, "x"), new Sample(2, null), new Sample(3, null));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    2>a>b        | line 2: found 3 tab-separated columns, expected 2
+                    2            | line 2: found 1 tab-separated columns, expected 2
+                    .>a          | line 2: column 1 is ".", expected an integer
+                    1.0>a        | line 2: column 1 is "1.0", expected an integer
+                    2147483648>a | expected an integer from -2147483648 to 2147483647
+                    """)
+    void rejectsBadTsvRow(String row, String expectedMessage) {
+        InMemoryObject object = new InMemoryObject("1\ta\n" + row.replace('>', '\t'));
+
+        assertThatThrownBy(() -> object.readRecords(new TsvFormat<>(Sample.class)))
+                .isInstanceOf(MalformedRecordException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void rejectsComponentThatIsNoScalar() {
+        assertThatThrownBy(() -> new TsvFormat<>(Nested.class))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("component names");
+    }
+
+    @Test
+    void readsQuotedCsvByColumnName() throws IOException {
+        String text = "\uFEFF\"name\";sample_id\r\n\"a;\"\"b\"\"\nc\";1\r\n;2\r\n.;3\r\n\r\n";
+
+        assertThat(new InMemoryObject(text).readRecords(new CsvFormat<>(Sample.class, ';')))
+                .containsExactly(
+                        new Sample(1, "a;\"b\"\nc"), new Sample(2, null), new Sample(3, "."));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    sampleId;name/1;a       | the header has no column "sampleId"
+                    sampleId,name,NAME      | more than one column "name"
+                    sampleId,name/1,a/2,b,c | line 3: found 3 columns, expected 2
+                    sampleId,name/x,a       | line 2: column 1 is "x"
+                    sampleId,name/1,"a/2,b  | after line 1
+                    sampleId,name/1,"a"b    | after line 1
+                    /                       | the file is empty
+                    """)
+    void rejectsBadCsv(String text, String expectedMessage) {
+        InMemoryObject object = new InMemoryObject(text.replace('/', '\n'));
+
+        assertThatThrownBy(() -> object.readRecords(new CsvFormat<>(Sample.class, ',')))
+                .isInstanceOf(MalformedRecordException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Property(tries = 500)
+    void failsOnRandomRowsOnlyAsMalformed(
+            @ForAll @Chars({'1', '-', '.', 'e', '"', ',', '\t', '\r', '\n'}) @StringLength(max = 12)
+                    String rows)
+            throws IOException {
+        try {
+            assertThat(
+                            new InMemoryObject("sampleId,name\n" + rows)
+                                    .readRecords(new CsvFormat<>(Sample.class, ',')))
+                    .hasSizeLessThanOrEqualTo(rows.length());
+            assertThat(new InMemoryObject(rows).readRecords(new TsvFormat<>(Sample.class), 3))
+                    .hasSizeLessThanOrEqualTo(rows.length());
+        } catch (MalformedRecordException exception) {
+            assertThat(exception).hasMessageStartingWith(InMemoryObject.URI);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.spotline.genomics;
+
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
+import io.spotline.api.InputFormat;
+import io.spotline.api.LineReader;
+import io.spotline.api.TabFields;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A format of one tab-separated record per line, among header lines that are skipped. */
+abstract class TabularFormat<T> implements InputFormat<T> {
+    private final Class<T> recordType;
+    private final int minFieldCount;
+    private final int maxFieldCount;
+
+    /** Columns after the first {@code maxFieldCount - 1} form one field. */
+    TabularFormat(Class<T> recordType, int minFieldCount, int maxFieldCount) {
+        this.recordType = recordType;
+        this.minFieldCount = minFieldCount;
+        this.maxFieldCount = maxFieldCount;
+    }
+
+    abstract boolean isHeaderLine(LineReader lines);
+
+    abstract T parseRecord(TabFields fields, int fieldCount);
+
+    @Override
+    public final Class<T> getRecordType() {
+        return recordType;
+    }
+
+    @Override
+    public final boolean isSplittable() {
+        return true;
+    }
+
+    @Override
+    public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
+        readRecords(split, minFieldCount, maxFieldCount, output);
+    }
+
+    /** Rejects a record unless it has {@code minCount} to {@code maxCount} fields. */
+    final void readRecords(FileSplit split, int minCount, int maxCount, Emitter<T> output)
+            throws IOException {
+        try (LineReader lines = LineReader.open(split)) {
+            TabFields fields = new TabFields(lines);
+            while (lines.readNonEmptyLine()) {
+                if (isHeaderLine(lines)) {
+                    continue;
+                }
+                int fieldCount = fields.splitLine(maxFieldCount);
+                if (fieldCount < minCount || fieldCount > maxCount) {
+                    throw lines.createException(
+                            "found %d tab-separated columns, expected %s%d"
+                                    .formatted(
+                                            fieldCount,
+                                            minCount < maxCount ? "at least " : "",
+                                            minCount));
+                }
+                output.emit(parseRecord(fields, fieldCount));
+            }
+        }
+    }
+
+    static @Nullable String decodeOptional(TabFields fields, int index) {
+        return fields.isNull(index) ? null : fields.decodeString(index);
+    }
+}
