@@ -57,7 +57,7 @@ final class DirectoryObjectStore implements ObjectStore {
     @Override
     public void putFile(String uri, Path file) throws IOException {
         try (FileChannel source = FileChannel.open(file)) {
-            writeObject(uri, true, temporaryFile -> copyChannel(source, temporaryFile));
+            writeObject(uri, true, temporaryFile -> copyToFile(source, temporaryFile));
         }
     }
 
@@ -130,17 +130,10 @@ final class DirectoryObjectStore implements ObjectStore {
                 });
     }
 
-    private static Path copyChannel(FileChannel source, Path file) throws IOException {
+    private static Path copyToFile(FileChannel source, Path file) throws IOException {
         try (FileChannel target =
                 FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            long length = source.size();
-            for (long offset = 0; offset < length; ) {
-                long byteCount = source.transferTo(offset, length - offset, target);
-                if (byteCount == 0) {
-                    throw new IOException("the source file was truncated at offset=" + offset);
-                }
-                offset += byteCount;
-            }
+            LocalFiles.copyChannel(source, target);
         }
         return file;
     }

@@ -80,6 +80,18 @@ public final class LocalFiles {
         }
     }
 
+    /** Appends all of {@code source} to {@code target} inside the kernel. */
+    public static void copyChannel(FileChannel source, FileChannel target) throws IOException {
+        long length = source.size();
+        for (long offset = 0; offset < length; ) {
+            long byteCount = source.transferTo(offset, length - offset, target);
+            if (byteCount == 0) {
+                throw new IOException("the source file was truncated at offset=" + offset);
+            }
+            offset += byteCount;
+        }
+    }
+
     /** Durably creates {@code directory} and its missing ancestors. */
     public static void createDirectories(Path directory) throws IOException {
         if (Files.isDirectory(directory)) {
@@ -89,7 +101,8 @@ public final class LocalFiles {
         try {
             Files.createDirectory(directory);
         } catch (FileAlreadyExistsException _) {
-            if (!Files.isDirectory(directory)) {
+            if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)
+                    && !Files.isDirectory(directory)) {
                 throw new NotDirectoryException(directory + " is not a directory");
             }
         }
@@ -141,7 +154,7 @@ public final class LocalFiles {
     }
 
     /** Returns {@code path} or its nearest ancestor that exists. */
-    static Path findExistingAncestor(Path path) {
+    public static Path findExistingAncestor(Path path) {
         return Files.exists(path) ? path : findExistingAncestor(getParent(path));
     }
 
