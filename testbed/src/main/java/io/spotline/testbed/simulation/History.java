@@ -2,11 +2,8 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
-import io.spotline.scheduler.Scheduler;
-import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.testbed.trace.Trace;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +19,12 @@ public record History(
     private static final long FIRST_SEED = 1_000_000_001;
 
     /** Simulates the earlier nights of {@code baseline}'s job, and returns the final statistics. */
-    public RevocationStatistics computeStatistics(
-            Scenario baseline,
-            TraceSource nightTraces,
-            Function<SchedulerConfig, Scheduler> schedulerFactory) {
+    public RevocationStatistics computeStatistics(Scenario baseline, TraceSource nightTraces) {
         RevocationStatistics statistics = initialStatistics;
         for (long seed = FIRST_SEED; seed < FIRST_SEED + nightCount; seed++) {
             Trace trace = Objects.requireNonNullElse(traces, nightTraces).traceOfSeed().apply(seed);
             Scenario night = baseline.withNight(PolicyKind.ADAPTIVE, trace, statistics, seed);
-            statistics = new Simulation(night, schedulerFactory).runJob().statistics();
+            statistics = new Simulation(night).runJob().statistics();
         }
         return statistics;
     }

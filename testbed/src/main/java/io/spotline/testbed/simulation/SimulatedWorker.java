@@ -57,7 +57,7 @@ final class SimulatedWorker {
     }
 
     static String formatPool(int poolIndex) {
-        return "pool-" + poolIndex;
+        return Integer.toString(poolIndex);
     }
 
     int getPoolIndex() {

@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.JobReport;
+import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import java.util.function.Consumer;
@@ -14,7 +15,11 @@ public final class Simulation {
     private final Scenario scenario;
     private final SimulatedCluster cluster;
 
-    public Simulation(Scenario scenario, Function<SchedulerConfig, Scheduler> schedulerFactory) {
+    public Simulation(Scenario scenario) {
+        this(scenario, ClusterScheduler::new);
+    }
+
+    Simulation(Scenario scenario, Function<SchedulerConfig, Scheduler> schedulerFactory) {
         this.scenario = scenario;
         cluster = new SimulatedCluster(scenario, false, schedulerFactory);
     }

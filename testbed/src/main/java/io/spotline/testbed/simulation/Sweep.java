@@ -2,8 +2,6 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
-import io.spotline.scheduler.Scheduler;
-import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.testbed.trace.Trace;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Simulates every combination of baseline scenario, trace source, policy and seed in parallel.
@@ -23,8 +20,7 @@ public record Sweep(
         List<TraceSource> traces,
         List<PolicyKind> policies,
         List<Long> seeds,
-        History history,
-        Function<SchedulerConfig, Scheduler> schedulerFactory) {
+        History history) {
 
     /**
      * Returns one summary per baseline, trace source and policy, in that order. {@code onRun} is
@@ -61,8 +57,7 @@ public record Sweep(
             Consumer<SweepRun> onRun) {
         CompletableFuture<RevocationStatistics> learnedStatistics =
                 CompletableFuture.supplyAsync(
-                        () -> history.computeStatistics(baseline, source, schedulerFactory),
-                        executor);
+                        () -> history.computeStatistics(baseline, source), executor);
         List<List<CompletableFuture<SweepRun>>> groups = new ArrayList<>();
         for (PolicyKind policy : policies) {
             List<CompletableFuture<SweepRun>> runs = new ArrayList<>();
@@ -92,7 +87,7 @@ public record Sweep(
     }
 
     private Measurements measureBaseline(Scenario baseline) {
-        SimulationResult result = new Simulation(baseline, schedulerFactory).runJob();
+        SimulationResult result = new Simulation(baseline).runJob();
         if (!result.isCompleted()) {
             throw new IllegalArgumentException(
                     "the failure-free baseline did not complete within timeLimitSeconds="
@@ -106,7 +101,7 @@ public record Sweep(
         Trace trace = source.traceOfSeed().apply(night.seed());
         Scenario scenario = night.withNight(night.policy(), trace, statistics, night.seed());
         try {
-            return new Simulation(scenario, schedulerFactory).runJob();
+            return new Simulation(scenario).runJob();
         } catch (RuntimeException e) {
             throw new IllegalStateException(
                     "store profile %s, trace %s, policy %s, seed %d: %s"
