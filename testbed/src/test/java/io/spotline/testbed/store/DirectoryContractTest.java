@@ -1,0 +1,92 @@
+package io.spotline.testbed.store;
+
+import static io.spotline.testbed.store.StoreFixtures.generateBytes;
+import static io.spotline.testbed.store.StoreFixtures.writeAttempts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.storage.DirectoryListing;
+import io.spotline.storage.ListPage;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputConflictException;
+import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DirectoryContractTest extends ObjectStoreContract {
+    @Override
+    Backend startBackend(Path directory) {
+        return new Backend(
+                ObjectStores.createDefault(), StorageUris.formatFileUri(directory), () -> {});
+    }
+
+    @Test
+    void noticesAModificationDuringARead() throws IOException {
+        store.putBytes(base + "input", generateBytes(1 << 20));
+        try (InputStream input = store.openObject(store.headObject(base + "input"), 0)) {
+            assertThat(input.read()).isNotNegative();
+            Files.write(StorageUris.getPath(base + "input"), new byte[1], StandardOpenOption.WRITE);
+            assertThatThrownBy(input::readAllBytes).isInstanceOf(ObjectChangedException.class);
+        }
+    }
+
+    @Test
+    void pagesInTheOrderOfS3() throws IOException {
+        putObjects("a-1", "a.b/1", "a/1", "a/b/2", "a0");
+        assertThat(listEntryByEntry(true)).containsExactly("a-1", "a.b/1", "a/1", "a/b/2", "a0");
+        assertThat(listEntryByEntry(false)).containsExactly("a-1", "a.b/", "a/", "a0");
+    }
+
+    @Test
+    void followsLinksButNotCyclesAndReportsDanglingOnes() throws IOException {
+        putObjects("in/1", "other/2");
+        Path input = StorageUris.getPath(base + "in");
+        Files.createSymbolicLink(input.resolve("cycle"), input);
+        Files.createSymbolicLink(input.resolve("linked"), input.resolveSibling("other"));
+        assertThat(expandGlob("in/**")).containsExactly("in/1", "in/linked/2");
+        Files.createSymbolicLink(input.resolve("3"), input.resolve("absent"));
+        assertThatThrownBy(() -> expandGlob("in/?"))
+                .hasMessageContaining("in/3 is a dangling link");
+    }
+
+    @Test
+    void publishesIntoAnEmptyDirectoryButNotOverOtherFiles() throws IOException {
+        putObjects("occupied/notes");
+        Files.createDirectory(StorageUris.getPath(base + "empty"));
+        Files.createSymbolicLink(
+                StorageUris.getPath(base + "link"),
+                Files.createDirectory(StorageUris.getPath(base + "target")));
+        for (String name : List.of("empty", "link")) {
+            assertThat(new OutputPublisher(store).isOutputPresent(base + name)).isFalse();
+            finishJob(store, writeAttempts(store, base + name, 1));
+            assertOutput(base + name, 1);
+        }
+        assertThatThrownBy(() -> finishJob(store, writeAttempts(store, base + "occupied", 1)))
+                .isInstanceOf(OutputConflictException.class);
+        assertThat(store.listObjects(base + "occupied/")).hasSize(1);
+        assertThatThrownBy(
+                        () ->
+                                new OutputPublisher(store)
+                                        .isOutputPresent(base + "occupied/notes/out"))
+                .hasMessageContaining("is not a writable directory");
+    }
+
+    private List<String> listEntryByEntry(boolean recursive) throws IOException {
+        List<String> uris = new ArrayList<>();
+        for (String token = ""; token != null; ) {
+            ListPage page = DirectoryListing.listPage(base, recursive, token, 1);
+            page.objects().forEach(object -> uris.add(object.uri()));
+            uris.addAll(page.directoryUris());
+            token = page.nextToken();
+        }
+        return uris.stream().map(uri -> uri.substring(base.length())).toList();
+    }
+}

@@ -1,0 +1,398 @@
+package io.spotline.testbed.store;
+
+import static io.spotline.testbed.store.StoreFixtures.formatPart;
+import static io.spotline.testbed.store.StoreFixtures.generateBytes;
+import static io.spotline.testbed.store.StoreFixtures.runConcurrently;
+import static io.spotline.testbed.store.StoreFixtures.writeAttempts;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.storage.DirectoryUploader;
+import io.spotline.storage.Globs;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.OutputCommit;
+import io.spotline.storage.OutputConflictException;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.OutputReader;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What every store must do. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+abstract class ObjectStoreContract {
+    static final long PART_BYTES = 5 << 20;
+
+    record Backend(ObjectStore store, String rootUri, AutoCloseable server) {}
+
+    private interface Step {
+        void runStep() throws IOException;
+    }
+
+    Backend backend;
+    ObjectStore store;
+    String base;
+    Path localDirectory;
+
+    abstract Backend startBackend(Path directory) throws Exception;
+
+    @BeforeAll
+    void startStore(@TempDir Path directory) throws Exception {
+        backend = startBackend(directory);
+        store = backend.store();
+    }
+
+    @AfterAll
+    void stopStore() throws Exception {
+        if (backend != null) {
+            store.close();
+            backend.server().close();
+        }
+    }
+
+    @BeforeEach
+    void selectPrefix(@TempDir Path directory) {
+        base = backend.rootUri() + "/" + UUID.randomUUID() + "/";
+        localDirectory = directory;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 700_001, 5 << 20, (10 << 20) + 1})
+    void readsBackAFile(int length) throws IOException {
+        byte[] content = generateBytes(length);
+        store.putFile(base + "file", Files.write(localDirectory.resolve("file"), content));
+        assertThat(Arrays.mismatch(store.readBytes(base + "file"), content)).isEqualTo(-1);
+        ObjectInfo object = store.headObject(base + "file");
+        assertThat(store.listObjects(base)).containsExactly(object);
+        try (InputStream input = store.openRange(object, length / 3, length / 2)) {
+            assertThat(input.readAllBytes())
+                    .isEqualTo(Arrays.copyOfRange(content, length / 3, length / 2));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a b", "a+b", "100%", "a%20b", "a?b#c", "a&b=c;d", "<a>'\"", "a*[b]{c}~"})
+    void treatsSpecialCharactersLiterally(String name) throws IOException {
+        String uri = base + name + "/" + name;
+        store.putBytes(uri, name.getBytes(UTF_8));
+        store.putBytes(uri + "2", new byte[0]);
+        assertThat(store.readBytes(uri)).asString(UTF_8).isEqualTo(name);
+        assertThat(store.listAllPages(base, false).directoryUris())
+                .containsExactly(base + name + "/");
+        assertThat(Globs.expandGlob(store, StorageUris.escapeGlob(uri) + "*"))
+                .extracting(ObjectInfo::uri)
+                .containsExactly(uri, uri + "2");
+        store.deletePrefix(base + name);
+        assertThat(store.listObjects(base)).isEmpty();
+    }
+
+    @Test
+    void reportsAnAbsentObject() throws IOException {
+        putObjects("directory/file");
+        for (String name : List.of("absent", "directory", "directory/file/child")) {
+            assertThat(store.findObject(base + name)).isEmpty();
+        }
+        assertThatThrownBy(() -> store.readBytes(base + "absent"))
+                .isInstanceOf(ObjectNotFoundException.class)
+                .hasMessageContaining(base + "absent");
+        store.deleteObject(base + "absent");
+    }
+
+    @Test
+    void refusesToReadAChangedOrDeletedObject() throws IOException {
+        store.putBytes(base + "input", new byte[] {1});
+        ObjectInfo pinned = store.headObject(base + "input");
+        store.putBytes(base + "input", new byte[] {2});
+        assertThatThrownBy(() -> readPinned(pinned))
+                .isInstanceOf(ObjectChangedException.class)
+                .hasMessageContaining(pinned.uri());
+        store.deleteVersion(pinned);
+        store.deleteVersion(store.headObject(pinned.uri()));
+        assertThat(store.findObject(pinned.uri())).isEmpty();
+        assertThatThrownBy(() -> readPinned(pinned)).isInstanceOf(ObjectChangedException.class);
+    }
+
+    @Test
+    void listsAndDeletesMoreThanOnePage() throws Exception {
+        List<String> uris =
+                IntStream.range(0, 1_050).mapToObj(index -> base + "1/" + index).sorted().toList();
+        runConcurrently(
+                10,
+                threadIndex -> {
+                    for (int index = threadIndex; index < uris.size(); index += 10) {
+                        store.putBytes(uris.get(index), new byte[0]);
+                    }
+                    return true;
+                });
+        assertThat(store.listObjects(base)).extracting(ObjectInfo::uri).isEqualTo(uris);
+        putObjects("10/kept");
+        store.deletePrefix(base + "1");
+        assertThat(store.listObjects(base))
+                .extracting(ObjectInfo::uri)
+                .containsExactly(base + "10/kept");
+    }
+
+    @Test
+    void conditionalPutHasOneWinner() throws Exception {
+        for (int round = 0; round < 20; round++) {
+            String uri = base + round;
+            List<Boolean> results =
+                    runConcurrently(8, index -> store.putIfAbsent(uri, new byte[] {(byte) index}));
+            assertThat(results).containsOnlyOnce(true);
+            byte[] expected = {(byte) results.indexOf(true)};
+            assertThat(store.readBytes(uri)).isEqualTo(expected);
+            assertThat(store.putIfAbsent(uri, expected)).isTrue();
+        }
+    }
+
+    @Test
+    void expandsGlobsInNameOrder() throws IOException {
+        putObjects(
+                "a.gz",
+                "a/1.gz",
+                "a/2.txt",
+                "a/_SUCCESS",
+                "a/.hidden",
+                "a/x/3.gz",
+                "a/_tmp/4.gz",
+                "b/1.gz");
+        assertThat(expandGlob("*.gz")).containsExactly("a.gz");
+        assertThat(expandGlob("a")).containsExactly("a/1.gz", "a/2.txt");
+        assertThat(expandGlob("a/")).containsExactly("a/1.gz", "a/2.txt");
+        assertThat(expandGlob("?/1.gz")).containsExactly("a/1.gz", "b/1.gz");
+        assertThat(expandGlob("**/*.gz")).containsExactly("a.gz", "a/1.gz", "a/x/3.gz", "b/1.gz");
+        assertThat(expandGlob("a/**")).containsExactly("a/1.gz", "a/2.txt", "a/x/3.gz");
+        assertThat(expandGlob("{b,a,{a,c}}/[0-1].*")).containsExactly("a/1.gz", "b/1.gz");
+        assertThat(expandGlob("a/[!1].*")).containsExactly("a/2.txt");
+        assertThat(expandGlob("a/_S*")).containsExactly("a/_SUCCESS");
+        assertThat(expandGlob("absent/*")).isEmpty();
+        for (String glob : List.of("a/{1", "a/[1", "a/[9-0]")) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining(glob);
+        }
+    }
+
+    @Test
+    void uploadsADirectory() throws IOException {
+        Files.writeString(Files.createDirectory(localDirectory.resolve("x y")).resolve("1"), "one");
+        Files.writeString(localDirectory.resolve("2"), "two");
+        DirectoryUploader.uploadDirectory(store, localDirectory, base + "in", _ -> {});
+        assertThat(expandGlob("**")).containsExactly("in/2", "in/x y/1");
+        assertThat(store.readBytes(base + "in/x y/1")).asString(UTF_8).isEqualTo("one");
+    }
+
+    @Test
+    void publishesOnlyTheListedAttempts() throws IOException {
+        var publisher = new OutputPublisher(store);
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        assertThat(publisher.isOutputPresent(base + "out")).isFalse();
+        assertThat(expandGlob("**")).isEmpty();
+        finishJob(store, commit);
+        finishJob(store, commit);
+        assertThat(publisher.isOutputPresent(base + "out")).isTrue();
+        assertThat(store.listObjects(base)).hasSize(4);
+        assertOutput(base + "out", 1);
+        for (String glob : List.of("out/counts/part-*", "out/counts", "out/*", "*/*/*.tsv", "**")) {
+            List<ObjectInfo> parts = Globs.expandGlob(store, base + glob);
+            assertThat(parts)
+                    .as(glob)
+                    .extracting(part -> StorageUris.getFileName(part.uri()))
+                    .containsExactly("part-00000.tsv", "part-00001.tsv", "part-00002.tsv");
+            assertThat(readPinned(parts.get(2))).asString(UTF_8).isEqualTo(formatPart(1, 2));
+        }
+        assertThat(expandGlob("out/counts/part-00001.tsv")).hasSize(1);
+    }
+
+    @Test
+    void refusesToPublishAnAbsentOrTruncatedPart() throws IOException {
+        var publisher = new OutputPublisher(store);
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        String partUri = OutputLayout.getAttemptUri(base + "out", 1, "counts", ".tsv", 1, 8);
+        store.putBytes(partUri, new byte[2]);
+        assertThatThrownBy(() -> publisher.publishOutput(commit))
+                .isInstanceOf(ObjectChangedException.class);
+        store.deleteObject(partUri);
+        assertThatThrownBy(() -> publisher.publishOutput(commit))
+                .isInstanceOf(ObjectNotFoundException.class)
+                .hasMessageContaining(partUri);
+        publisher.deleteUnpublishedAttempts(base + "out", 1);
+        assertThat(store.listObjects(base)).isEmpty();
+    }
+
+    @Test
+    void downloadsNothingOfACorruptOutput() throws IOException {
+        finishJob(store, writeAttempts(store, base + "out", 1));
+        ObjectInfo part = Globs.expandGlob(store, base + "out/counts").getLast();
+        store.putBytes(part.uri(), new byte[(int) part.length()]);
+        assertThatThrownBy(
+                        () ->
+                                new OutputReader(store)
+                                        .downloadOutput(
+                                                base + "out", localDirectory.resolve("copy")))
+                .hasMessageContaining(part.uri() + " is corrupt");
+        assertThat(localDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesANewerOrEscapingManifest() throws IOException {
+        finishJob(store, writeAttempts(store, base + "out", 1));
+        String uri = OutputLayout.getManifestUri(base + "out");
+        String manifest = new String(store.readBytes(uri), UTF_8);
+        var reader = new OutputReader(store);
+        store.putBytes(uri, manifest.replace("\"version\": 1", "\"version\": 2").getBytes(UTF_8));
+        assertThatThrownBy(() -> reader.readManifest(base + "out"))
+                .hasMessageContaining("version=2");
+        store.putBytes(uri, manifest.replace("\"path\": \"", "\"path\": \"../").getBytes(UTF_8));
+        assertThatThrownBy(() -> reader.readManifest(base + "out"))
+                .hasMessageContaining("is not inside the output");
+    }
+
+    @Test
+    void leadersOfTwoJobsRaceForOneOutput() throws Exception {
+        for (int round = 0; round < 15; round++) {
+            String outputUri = base + round;
+            List<OutputCommit> commits =
+                    List.of(writeAttempts(store, outputUri, 0), writeAttempts(store, outputUri, 1));
+            List<Boolean> results =
+                    runConcurrently(
+                            6,
+                            index -> {
+                                try {
+                                    finishJob(store, commits.get(index % 2));
+                                    return true;
+                                } catch (OutputConflictException _) {
+                                    return false;
+                                }
+                            });
+            int winnerId = results.indexOf(true);
+            assertThat(results)
+                    .isEqualTo(
+                            IntStream.range(0, 6)
+                                    .mapToObj(index -> index % 2 == winnerId)
+                                    .toList());
+            new OutputPublisher(store).deleteUnpublishedAttempts(outputUri, 1 - winnerId);
+            assertOutput(outputUri, winnerId);
+        }
+        assertThat(store.listObjects(base)).hasSize(15 * 4);
+    }
+
+    /** What happens during the pause: the new leader publishes; a user deletes; job 2 publishes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void formerLeaderPausedBeforeAnyCallDamagesNothing(int eventCount) throws IOException {
+        for (int callIndex = 0; ; callIndex++) {
+            String outputUri = base + callIndex;
+            OutputCommit commit = writeAttempts(store, outputUri, 1);
+            AtomicInteger remainingCallCount = new AtomicInteger(callIndex);
+            ObjectStore pausingStore =
+                    createPausingStore(
+                            remainingCallCount,
+                            () -> {
+                                finishJob(store, commit);
+                                if (eventCount >= 2) {
+                                    store.deletePrefix(outputUri);
+                                }
+                                if (eventCount == 3) {
+                                    finishJob(store, writeAttempts(store, outputUri, 2));
+                                }
+                            });
+            try {
+                finishJob(pausingStore, commit);
+            } catch (OutputConflictException
+                    | ObjectNotFoundException
+                    | ObjectChangedException
+                    | NoSuchFileException e) {
+                assertThat(eventCount).as("%s", e).isGreaterThan(1);
+            }
+            if (remainingCallCount.get() >= 0) {
+                assertThat(callIndex).isGreaterThan(1);
+                return;
+            }
+            if (eventCount == 2) {
+                assertThat(store.listObjects(outputUri + "/")).isEmpty();
+            } else {
+                assertOutput(outputUri, eventCount == 1 ? 1 : 2);
+            }
+        }
+    }
+
+    private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {ObjectStore.class},
+                        (_, method, arguments) -> {
+                            if (remainingCallCount.getAndDecrement() == 0) {
+                                duringPause.runStep();
+                            }
+                            try {
+                                return method.invoke(store, arguments);
+                            } catch (InvocationTargetException e) {
+                                throw e.getCause();
+                            }
+                        });
+    }
+
+    static void finishJob(ObjectStore leaderStore, OutputCommit commit) throws IOException {
+        var publisher = new OutputPublisher(leaderStore);
+        publisher.publishOutput(commit);
+        publisher.deleteUnpublishedAttempts(commit.outputUri(), commit.jobId());
+    }
+
+    void assertOutput(String outputUri, long expectedJobId) throws IOException {
+        Path copy = Files.createTempDirectory(localDirectory, "copy");
+        new OutputReader(store).downloadOutput(outputUri, copy);
+        assertThat(copy.resolve("empty")).isEmptyDirectory();
+        assertThat(copy.resolve("counts").toFile().list()).hasSize(3);
+        for (int index = 0; index < 3; index++) {
+            assertThat(copy.resolve("counts/part-0000" + index + ".tsv"))
+                    .hasContent(formatPart(expectedJobId, index));
+        }
+    }
+
+    void putObjects(String... names) throws IOException {
+        for (String name : names) {
+            store.putBytes(base + name, name.getBytes(UTF_8));
+        }
+    }
+
+    List<String> expandGlob(String glob) throws IOException {
+        return Globs.expandGlob(store, base + glob).stream()
+                .map(object -> object.uri().substring(base.length()))
+                .toList();
+    }
+
+    byte[] readPinned(ObjectInfo object) throws IOException {
+        try (InputStream input = store.openObject(object, 0)) {
+            return input.readAllBytes();
+        }
+    }
+}
