@@ -1,14 +1,10 @@
 package io.spotline.examples.nightly;
 
-import io.spotline.api.Emitter;
 import io.spotline.examples.Arguments;
+import io.spotline.examples.LineWriter;
 import io.spotline.examples.nightly.SequencingRun.Chunk;
-import java.io.BufferedOutputStream;
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +12,6 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.GZIPOutputStream;
 
 /**
  * Writes the input files of the nightly pipeline on one machine. The uncompressed content depends
@@ -121,38 +116,5 @@ public final class GenerateReads {
                 mate,
                 chunk.number(),
                 gzip ? ".gz" : "");
-    }
-
-    /** Writes LF-terminated lines, compressed if the file name ends with {@code .gz}. */
-    private static final class LineWriter implements Emitter<String>, Closeable {
-        private final OutputStream stream;
-
-        LineWriter(Path path) throws IOException {
-            OutputStream file = Files.newOutputStream(path);
-            boolean gzip = path.toString().endsWith(".gz");
-            stream = new BufferedOutputStream(gzip ? new Level4GzipStream(file) : file, 1 << 18);
-        }
-
-        @Override
-        public void emit(String line) {
-            try {
-                stream.write(line.getBytes(StandardCharsets.ISO_8859_1));
-                stream.write('\n');
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-
-        @Override
-        public void close() throws IOException {
-            stream.close();
-        }
-    }
-
-    private static final class Level4GzipStream extends GZIPOutputStream {
-        Level4GzipStream(OutputStream file) throws IOException {
-            super(file, 1 << 16);
-            def.setLevel(4);
-        }
     }
 }
