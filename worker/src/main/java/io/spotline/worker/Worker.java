@@ -1,23 +1,178 @@
 package io.spotline.worker;
 
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RevocationNotice;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.transport.Transport;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.MemoryPool;
+import io.spotline.worker.shuffle.PartitionServer;
+import io.spotline.worker.shuffle.PeerClient;
+import io.spotline.worker.task.CommandDispatcher;
+import io.spotline.worker.task.SlotPool;
+import io.spotline.worker.task.StoreClient;
+import io.spotline.worker.task.TaskServices;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running worker. Thread-safe. */
+/** A running worker. Thread-safe. All its threads are daemons. */
 public final class Worker implements AutoCloseable {
-    private Worker() {}
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final double DEFAULT_DISK_SHARE = 0.8;
+    private static final int SLOTS_PER_SERVER_THREAD = 4;
+
+    private final long startNanos = System.nanoTime();
+    private final WorkerConfig config;
+    private final long workerId;
+    private final DataDirectory directory;
+    private final Transport controlTransport;
+    private final Transport loopTransport;
+    private final WorkerLoop loop;
+    private final LeaderSession session;
+    private final PartitionStore partitions;
+    private final MemoryPool memory;
+    private final StoreClient store;
+    private final SlotPool slots;
+    private final PartitionServer server;
+    private final CommandDispatcher dispatcher;
+    private final CountDownLatch stopRequest = new CountDownLatch(1);
+    private volatile int port;
+    private volatile boolean hasFailed;
+    private OptionalLong noticeDeadlineNanos = OptionalLong.empty();
+    private boolean isClosed;
+
+    private Worker(WorkerConfig config, long workerId, DataDirectory directory) throws IOException {
+        this.config = config;
+        this.workerId = workerId;
+        this.directory = directory;
+        long diskBudgetBytes =
+                config.diskBudgetBytes() > 0
+                        ? config.diskBudgetBytes()
+                        : (long) (DEFAULT_DISK_SHARE * directory.getUsableBytes());
+        controlTransport = new Transport(config.credentials(), "worker-control", 1);
+        loopTransport = new Transport(config.credentials(), "worker-loop", 1);
+        loop = new WorkerLoop(loopTransport.getEventLoops().next(), this::handleFailure);
+        session = new LeaderSession(config, loop, controlTransport, new SessionOwner());
+        partitions = new PartitionStore(loop, session, directory, diskBudgetBytes);
+        memory = new MemoryPool(config.fetchBudgetBytes());
+        store = new StoreClient(loop, session);
+        slots = new SlotPool(config.slotCount(), config.memoryBudgetBytes());
+        JarCache jars = new JarCache(directory);
+        int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
+        server = new PartitionServer(config.credentials(), serverThreadCount, partitions, jars);
+        PeerClient.Settings peerSettings =
+                new PeerClient.Settings(
+                        config.credentials(), config.peerTimeout(), config.isLoopbackTlsEnabled());
+        PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
+        FetchContext fetchContext =
+                new FetchContext(workerId, loop, directory, partitions, peers, memory);
+        dispatcher =
+                new CommandDispatcher(new TaskServices(fetchContext, session, store, jars, slots));
+    }
 
     /** Returns once the partition server listens. The worker finds the leader in the background. */
-    @SuppressWarnings("DoNotCallSuggester")
     public static Worker start(WorkerConfig config) throws IOException {
-        throw new IOException("the worker is not implemented yet");
+        long workerId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        Worker worker =
+                new Worker(config, workerId, new DataDirectory(config.dataDirectory(), workerId));
+        try {
+            worker.startServices();
+        } catch (IOException | RuntimeException e) {
+            worker.close();
+            throw e;
+        }
+        return worker;
+    }
+
+    private void startServices() throws IOException {
+        port =
+                server.bindPort(
+                        InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
+        loop.postAction(session::findLeader);
+        loop.runBlocking(directory::deleteAbandonedDirectories);
+        if (config.cloudProvider() != null) {
+            NoticePoller poller =
+                    new NoticePoller(
+                            config.cloudProvider(), config.metadataUri(), config.noticeDuration());
+            loop.runBlocking(() -> poller.awaitNotice().ifPresent(this::beginDrain));
+        }
+        LOG.info(
+                "Worker {} listens on {}:{} with {} slots",
+                Identifiers.formatId(workerId),
+                config.bindHost(),
+                port,
+                config.slotCount());
     }
 
     public long getWorkerId() {
-        return 0;
+        return workerId;
     }
 
     /** Reports a revocation notice of the configured duration. Returns at once; idempotent. */
-    public void beginDrain() {}
+    public void beginDrain() {
+        beginDrain(config.noticeDuration());
+    }
+
+    private void beginDrain(Duration remainingTime) {
+        long deadlineNanos = System.nanoTime() + remainingTime.toNanos();
+        loop.postAction(
+                () -> {
+                    if (noticeDeadlineNanos.isPresent()) {
+                        return;
+                    }
+                    LOG.info("Draining for at most {} ms", remainingTime.toMillis());
+                    noticeDeadlineNanos = OptionalLong.of(deadlineNanos);
+                    session.reportEvent(WorkerEvent.newBuilder().setNotice(createNotice()));
+                    loop.scheduleAction(remainingTime, () -> requestStop("the notice expired"));
+                    stopIfDrainedWithoutLeader();
+                });
+    }
+
+    private RevocationNotice createNotice() {
+        long remainingNanos = noticeDeadlineNanos.orElseThrow() - System.nanoTime();
+        // Zero would mean an unknown duration.
+        return RevocationNotice.newBuilder()
+                .setRemainingMicros(Math.max(1, TimeUnit.NANOSECONDS.toMicros(remainingNanos)))
+                .build();
+    }
+
+    private void stopIfDrainedWithoutLeader() {
+        if (noticeDeadlineNanos.isPresent() && !session.hasLeader() && !dispatcher.hasJobs()) {
+            requestStop("there is no job to drain");
+        }
+    }
+
+    private void handleFailure(Throwable failure) {
+        if (stopRequest.getCount() == 0) {
+            LOG.debug("Failure during shutdown", failure);
+            return;
+        }
+        hasFailed = true;
+        // These two steps allocate nothing, so they also work when the heap is exhausted.
+        stopRequest.countDown();
+        LOG.error("Stopping after an internal failure", failure);
+        requestStop("it failed");
+    }
+
+    private void requestStop(String reason) {
+        LOG.info("Worker {} stops: {}", Identifiers.formatId(workerId), reason);
+        stopRequest.countDown();
+        Thread.ofPlatform().daemon().name("worker-stop").start(this::close);
+    }
 
     /**
      * Blocks until the worker has stopped: it was closed, the leader released it, its notice
@@ -26,10 +181,72 @@ public final class Worker implements AutoCloseable {
      * @return false if the worker stopped because of a failure, which it has logged
      */
     public boolean awaitTermination() throws InterruptedException {
-        return true;
+        stopRequest.await();
+        close();
+        return !hasFailed;
     }
 
     /** Stops at once and deletes the worker's files. */
     @Override
-    public void close() {}
+    public synchronized void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        stopRequest.countDown();
+        // The leader learns of the loss first, and never of the failures that the shutdown causes.
+        controlTransport.close();
+        loop.postAction(dispatcher::endAllJobs);
+        server.close();
+        loopTransport.close();
+        slots.close();
+        loop.close();
+        store.close();
+        partitions.close();
+        memory.releaseEmptySlabs();
+        directory.close();
+    }
+
+    private final class SessionOwner implements LeaderSession.Owner {
+        @Override
+        public Registration.Builder createRegistration() {
+            Registration.Builder registration =
+                    Registration.newBuilder()
+                            .setPeer(
+                                    Peer.newBuilder()
+                                            .setWorkerId(workerId)
+                                            .setHost(config.advertisedHost())
+                                            .setPort(port))
+                            .setPool(config.pool())
+                            .setSlotCount(config.slotCount())
+                            .setDiskBudgetBytes(partitions.getBudgetBytes())
+                            .setUptimeMicros(
+                                    TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+            if (noticeDeadlineNanos.isPresent()) {
+                registration.setNotice(createNotice());
+            }
+            dispatcher.describeState(registration);
+            return registration;
+        }
+
+        @Override
+        public void handleRegistrationSent() {
+            if (!store.isReachable()) {
+                session.reportEvent(WorkerEvent.newBuilder().setStoreReachable(false));
+            }
+        }
+
+        @Override
+        public void handleCommands(LeaderMessage message) {
+            dispatcher.applyCommands(message);
+            if (message.getReleased()) {
+                requestStop("the leader released it");
+            }
+        }
+
+        @Override
+        public void handleLeaderLoss() {
+            stopIfDrainedWithoutLeader();
+        }
+    }
 }

@@ -1,0 +1,61 @@
+package io.spotline.worker.disk;
+
+import io.spotline.execution.partition.PartitionFile;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The descriptors and indexes of the most recently read partition files. Thread-safe. */
+final class OpenFileCache {
+    private static final int MAX_FILE_COUNT = 1024;
+    private static final long MAX_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+    private final LinkedHashMap<Long, Entry> entriesByFileId = new LinkedHashMap<>(16, 0.75f, true);
+    private long indexBytes;
+
+    record Entry(OpenFile file, PartitionFile index) {
+        long getIndexBytes() {
+            return (long) index.getBucketCount() * Long.BYTES;
+        }
+    }
+
+    /** Returns an entry whose file the caller must release, or null. */
+    synchronized @Nullable Entry acquireEntry(long fileId) {
+        Entry entry = entriesByFileId.get(fileId);
+        if (entry != null) {
+            entry.file().retain();
+        }
+        return entry;
+    }
+
+    /** Opens and caches {@code partition}. The caller must release the entry's file. */
+    Entry loadEntry(StoredPartition partition) throws IOException {
+        PartitionFile index = partition.readIndex();
+        Entry entry = new Entry(new OpenFile(partition.file()), index);
+        entry.file().retain();
+        synchronized (this) {
+            releaseEntry(entriesByFileId.put(partition.fileId(), entry));
+            indexBytes += entry.getIndexBytes();
+            while (entriesByFileId.size() > MAX_FILE_COUNT || indexBytes > MAX_INDEX_BYTES) {
+                releaseEntry(entriesByFileId.pollFirstEntry().getValue());
+            }
+        }
+        return entry;
+    }
+
+    synchronized void removeEntry(long fileId) {
+        releaseEntry(entriesByFileId.remove(fileId));
+    }
+
+    synchronized void removeAllEntries() {
+        entriesByFileId.values().forEach(this::releaseEntry);
+        entriesByFileId.clear();
+    }
+
+    private void releaseEntry(@Nullable Entry entry) {
+        if (entry != null) {
+            indexBytes -= entry.getIndexBytes();
+            entry.file().release();
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.spotline.worker.shuffle;
+
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionStore;
+
+/** The parts of a worker that all its fetches share. */
+public record FetchContext(
+        long workerId,
+        WorkerLoop loop,
+        DataDirectory directory,
+        PartitionStore partitions,
+        PeerClient peers,
+        MemoryPool memory) {}

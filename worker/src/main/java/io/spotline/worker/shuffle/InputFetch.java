@@ -1,0 +1,459 @@
+package io.spotline.worker.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ReadRequest;
+import io.spotline.protocol.message.ReadResponse;
+import io.spotline.worker.disk.FileSlice;
+import io.spotline.worker.disk.PartitionId;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects and verifies one range of buckets from a range of partitions. It keeps what it has,
+ * tries another holder after any error, and waits without limit for a partition that has none. Only
+ * a local disk error fails it. While it waits it holds only memory, which other fetches replace
+ * with spill files. Confined to the worker loop, and reference-counted.
+ */
+public final class InputFetch {
+    private static final Logger LOG = LoggerFactory.getLogger(InputFetch.class);
+    private static final int MAX_REQUESTS_IN_FLIGHT = 16;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final FetchContext context;
+    private final LocationTable table;
+    private final InputRange range;
+    private final FetchBuffer buffer;
+    private final List<Slice> slices = new ArrayList<>();
+    private final Map<Long, HolderQueue> queuesByWorkerId = new HashMap<>();
+    private final Deque<HolderQueue> idleQueues = new ArrayDeque<>();
+    private final List<Runnable> completionListeners = new ArrayList<>();
+    private List<Slice> unassignedSlices = new ArrayList<>();
+    private List<MemorySegment> segments = List.of();
+    private @Nullable IOException failure;
+    private int missingSliceCount;
+    private int requestsInFlight;
+    private int referenceCount = 1;
+    private int blockingCallCount;
+    private boolean isRetryScheduled;
+    private boolean isFinished;
+
+    /** The range of buckets of one partition. */
+    private static final class Slice {
+        final int partitionIndex;
+        FetchBuffer.@Nullable Extent extent;
+        long fileId;
+        long receivedBytes;
+
+        /** The workers that failed to deliver it since the last retry. */
+        List<Long> failedWorkerIds = List.of();
+
+        Slice(int partitionIndex) {
+            this.partitionIndex = partitionIndex;
+        }
+    }
+
+    /** Starts the fetch. The caller owns the first reference. */
+    public static InputFetch startFetch(
+            FetchContext context, LocationTable table, InputRange range) {
+        InputFetch fetch = new InputFetch(context, table, range);
+        table.addFetch(fetch);
+        fetch.resumeFetch();
+        return fetch;
+    }
+
+    private InputFetch(FetchContext context, LocationTable table, InputRange range) {
+        this.context = context;
+        this.table = table;
+        this.range = range;
+        buffer = new FetchBuffer(context.memory(), context.directory());
+        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
+            slices.add(new Slice(index));
+        }
+        unassignedSlices.addAll(slices);
+        missingSliceCount = slices.size();
+    }
+
+    /** Runs {@code listener} once the fetch has succeeded or failed, at once if it already has. */
+    public void addCompletionListener(Runnable listener) {
+        if (isFinished) {
+            listener.run();
+        } else {
+            completionListeners.add(listener);
+        }
+    }
+
+    public @Nullable IOException getFailure() {
+        return failure;
+    }
+
+    /** Returns one segment per partition, after success and while a reference remains. */
+    public List<MemorySegment> getSegments() {
+        return segments;
+    }
+
+    public InputFetch retainFetch() {
+        referenceCount++;
+        return this;
+    }
+
+    /** Drops a reference. The last one cancels the fetch and frees its memory and spill file. */
+    public void releaseFetch() {
+        if (--referenceCount == 0) {
+            isFinished = true;
+            table.removeFetch(this);
+            releaseBufferIfUnused();
+        }
+    }
+
+    private void releaseBufferIfUnused() {
+        if (referenceCount > 0 || blockingCallCount > 0) {
+            return;
+        }
+        Runnable release =
+                () -> {
+                    try {
+                        buffer.releaseBuffer();
+                    } catch (IOException e) {
+                        LOG.warn("Cannot close a spill file", e);
+                    }
+                };
+        if (buffer.usesFiles()) {
+            context.loop().runBlocking(release);
+        } else {
+            release.run();
+        }
+    }
+
+    /** Assigns the slices that have no holder, sends requests, and detects completion. */
+    void resumeFetch() {
+        if (!isFinished && !unassignedSlices.isEmpty()) {
+            assignSlices();
+        }
+        continueFetch();
+    }
+
+    private void continueFetch() {
+        while (!isFinished && requestsInFlight < MAX_REQUESTS_IN_FLIGHT && !idleQueues.isEmpty()) {
+            idleQueues.remove().sendRequest();
+        }
+        if (!isFinished && missingSliceCount == 0) {
+            try {
+                segments =
+                        buffer.getSegments(
+                                slices.stream()
+                                        .map(slice -> Objects.requireNonNull(slice.extent))
+                                        .toList());
+                finishFetch(null);
+            } catch (IOException e) {
+                finishFetch(e);
+            }
+        }
+    }
+
+    private void finishFetch(@Nullable IOException cause) {
+        if (!isFinished) {
+            isFinished = true;
+            failure = cause;
+            table.removeFetch(this);
+            completionListeners.forEach(Runnable::run);
+            completionListeners.clear();
+        }
+    }
+
+    private void assignSlices() {
+        List<Slice> waitingSlices = new ArrayList<>();
+        List<Slice> localSlices = new ArrayList<>();
+        List<HolderQueue> newQueues = new ArrayList<>();
+        for (Slice slice : unassignedSlices) {
+            if (!table.hasPartition(slice.partitionIndex)) {
+                waitingSlices.add(slice);
+                continue;
+            }
+            Peer holder = selectHolder(slice);
+            if (!slice.failedWorkerIds.contains(context.workerId())
+                    && context.partitions().findPartition(getId(slice), getDigest(slice)) != null) {
+                localSlices.add(slice);
+            } else if (holder != null) {
+                HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
+                if (queue == null) {
+                    queue = new HolderQueue(holder);
+                    queuesByWorkerId.put(holder.getWorkerId(), queue);
+                    newQueues.add(queue);
+                }
+                queue.queuedSlices.add(slice);
+            } else {
+                waitingSlices.add(slice);
+                if (!slice.failedWorkerIds.isEmpty()) {
+                    scheduleRetry();
+                }
+            }
+        }
+        unassignedSlices = waitingSlices;
+        // Without a random order, all readers of a stage would start at the same holder.
+        Collections.shuffle(newQueues, ThreadLocalRandom.current());
+        idleQueues.addAll(newQueues);
+        if (!localSlices.isEmpty()) {
+            readLocalSlices(localSlices);
+        }
+    }
+
+    private @Nullable Peer selectHolder(Slice slice) {
+        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
+        Peer alternate = table.getAlternateHolder(slice.partitionIndex);
+        boolean isAlternateUsable = alternate != null && isUsable(alternate, slice);
+        if (primary == null || !isUsable(primary, slice)) {
+            return isAlternateUsable ? alternate : null;
+        }
+        return isAlternateUsable && context.peers().isPeerSuspect(primary) ? alternate : primary;
+    }
+
+    private boolean isUsable(Peer holder, Slice slice) {
+        return holder.getWorkerId() != context.workerId()
+                && !context.peers().isPeerLost(holder)
+                && !slice.failedWorkerIds.contains(holder.getWorkerId());
+    }
+
+    private void unassignSlice(Slice slice, long failedWorkerId) {
+        slice.failedWorkerIds = new ArrayList<>(slice.failedWorkerIds);
+        slice.failedWorkerIds.add(failedWorkerId);
+        slice.receivedBytes = 0;
+        unassignedSlices.add(slice);
+    }
+
+    private void scheduleRetry() {
+        if (isRetryScheduled) {
+            return;
+        }
+        isRetryScheduled = true;
+        context.loop()
+                .scheduleAction(
+                        RETRY_DELAY,
+                        () -> {
+                            isRetryScheduled = false;
+                            unassignedSlices.forEach(slice -> slice.failedWorkerIds = List.of());
+                            resumeFetch();
+                        });
+    }
+
+    private record LocalResult(List<Slice> unreadableSlices, @Nullable IOException failure) {}
+
+    private void readLocalSlices(List<Slice> localSlices) {
+        long[] digests = localSlices.stream().mapToLong(this::getDigest).toArray();
+        runBlocking(
+                () -> {
+                    List<Slice> unreadableSlices = new ArrayList<>();
+                    try {
+                        for (int index = 0; index < digests.length; index++) {
+                            if (!readLocalSlice(localSlices.get(index), digests[index])) {
+                                unreadableSlices.add(localSlices.get(index));
+                            }
+                        }
+                        return new LocalResult(unreadableSlices, null);
+                    } catch (IOException e) {
+                        return new LocalResult(unreadableSlices, e);
+                    }
+                },
+                result -> {
+                    if (result.failure() != null) {
+                        finishFetch(result.failure());
+                    }
+                    missingSliceCount -= localSlices.size() - result.unreadableSlices().size();
+                    for (Slice slice : result.unreadableSlices()) {
+                        unassignSlice(slice, context.workerId());
+                    }
+                });
+    }
+
+    private boolean readLocalSlice(Slice slice, long digest) throws IOException {
+        try (FileSlice fileSlice =
+                context.partitions()
+                        .openBuckets(
+                                getId(slice),
+                                digest,
+                                range.getFirstBucket(),
+                                range.getEndBucket())) {
+            if (fileSlice != null) {
+                slice.extent = buffer.readLocalSlice(fileSlice);
+            }
+            return fileSlice != null;
+        } catch (CorruptPartitionException _) {
+            context.partitions().startVerification(getId(slice), digest);
+            return false;
+        }
+    }
+
+    /** Keeps the buffer allocated while {@code work} uses it on another thread. */
+    private <T> void runBlocking(Supplier<T> work, Consumer<T> resultHandler) {
+        blockingCallCount++;
+        context.loop()
+                .runBlocking(
+                        work,
+                        result -> {
+                            blockingCallCount--;
+                            releaseBufferIfUnused();
+                            if (!isFinished) {
+                                resultHandler.accept(result);
+                                resumeFetch();
+                            }
+                        });
+    }
+
+    private PartitionId getId(Slice slice) {
+        return new PartitionId(
+                table.getStage().getJobId(),
+                table.getStage().getStageIndex(),
+                slice.partitionIndex);
+    }
+
+    private long getDigest(Slice slice) {
+        return table.getDigest(slice.partitionIndex);
+    }
+
+    private record Verification(@Nullable IOException failure) {}
+
+    /** The slices that one holder is to deliver. It is in {@code idleQueues} or has one request. */
+    private final class HolderQueue implements ResponseHandler {
+        final Peer holder;
+        final Deque<Slice> queuedSlices = new ArrayDeque<>();
+
+        HolderQueue(Peer holder) {
+            this.holder = holder;
+        }
+
+        void sendRequest() {
+            requestsInFlight++;
+            if (context.peers().isPeerLost(holder)) {
+                context.loop().postAction(this::handleFailure);
+                return;
+            }
+            Slice firstSlice = queuedSlices.element();
+            ReadRequest.Builder request =
+                    ReadRequest.newBuilder()
+                            .setStage(table.getStage())
+                            .setFirstBucket(range.getFirstBucket())
+                            .setEndBucket(range.getEndBucket())
+                            .setResumeFileId(firstSlice.fileId)
+                            .setResumeOffset(firstSlice.receivedBytes)
+                            .setMaxPayloadBytes(getMaxPayloadBytes());
+            for (Slice slice : queuedSlices) {
+                request.addPartitionIndexes(slice.partitionIndex).addDigests(getDigest(slice));
+                if (request.getDigestsCount() == ResponseEncoder.MAX_SLICE_COUNT) {
+                    break;
+                }
+            }
+            context.peers().sendRequest(holder, request.build(), this);
+        }
+
+        // Responses in flight are outside the pool, so they scale with its budget.
+        private int getMaxPayloadBytes() {
+            return Math.clamp(
+                    context.memory().getBudgetBytes() / (2 * MAX_REQUESTS_IN_FLIGHT),
+                    ResponseEncoder.MIN_PAYLOAD_BYTES,
+                    ResponseEncoder.MAX_PAYLOAD_BYTES);
+        }
+
+        @Override
+        public void handleResponse(ReadResponse response, ByteBuf payload) {
+            requestsInFlight--;
+            if (isFinished) {
+                return;
+            }
+            int unassignedCount = unassignedSlices.size();
+            try {
+                for (int index = 0; index < response.getSliceBytesCount(); index++) {
+                    Slice slice = queuedSlices.remove();
+                    slice.fileId = index == 0 ? response.getFileId() : 0;
+                    slice.receivedBytes = index == 0 ? response.getStartOffset() : 0;
+                    receiveSlice(slice, response.getSliceBytes(index), payload);
+                }
+            } catch (IOException e) {
+                finishFetch(e);
+            }
+            if (queuedSlices.isEmpty()) {
+                queuesByWorkerId.remove(holder.getWorkerId());
+            } else {
+                idleQueues.add(this);
+            }
+            if (unassignedSlices.size() > unassignedCount) {
+                resumeFetch();
+            } else {
+                continueFetch();
+            }
+        }
+
+        private void receiveSlice(Slice slice, long sliceBytes, ByteBuf payload)
+                throws IOException {
+            if (sliceBytes < 0) {
+                unassignSlice(slice, holder.getWorkerId());
+                return;
+            }
+            if (slice.extent == null || slice.extent.length() != sliceBytes) {
+                slice.extent = buffer.allocateExtent(sliceBytes);
+            }
+            FetchBuffer.Extent extent = slice.extent;
+            int chunkBytes =
+                    (int) Math.min(sliceBytes - slice.receivedBytes, payload.readableBytes());
+            if (chunkBytes > 0) {
+                buffer.writeBytes(extent, slice.receivedBytes, payload, chunkBytes);
+            }
+            slice.receivedBytes += chunkBytes;
+            if (slice.receivedBytes < sliceBytes) {
+                queuedSlices.addFirst(slice);
+            } else if (sliceBytes <= ResponseEncoder.MAX_PAYLOAD_BYTES) {
+                completeSlice(slice, verifyExtent(extent));
+            } else {
+                runBlocking(() -> verifyExtent(extent), result -> completeSlice(slice, result));
+            }
+        }
+
+        private Verification verifyExtent(FetchBuffer.Extent extent) {
+            try {
+                buffer.verifyExtent(extent);
+                return new Verification(null);
+            } catch (IOException e) {
+                return new Verification(e);
+            }
+        }
+
+        private void completeSlice(Slice slice, Verification verification) {
+            if (verification.failure() == null) {
+                missingSliceCount--;
+                return;
+            }
+            LOG.warn(
+                    "Partition {} from peer {} failed verification: {}",
+                    getId(slice),
+                    Identifiers.formatId(holder.getWorkerId()),
+                    verification.failure().getMessage());
+            context.peers().requestVerification(holder, getId(slice), getDigest(slice));
+            unassignSlice(slice, holder.getWorkerId());
+        }
+
+        @Override
+        public void handleFailure() {
+            requestsInFlight--;
+            queuesByWorkerId.remove(holder.getWorkerId());
+            queuedSlices.forEach(slice -> unassignSlice(slice, holder.getWorkerId()));
+            resumeFetch();
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.spotline.worker.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.spotline.protocol.message.ReadKind;
+import io.spotline.protocol.message.ReadRequest;
+import io.spotline.protocol.message.ReadResponse;
+import io.spotline.protocol.transport.MessageCodec;
+import io.spotline.worker.concurrent.WorkerLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of one connection to a partition server. Confined to the worker loop. */
+// A failed write or close ends the connection, so their futures need no listener.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class PeerConnection extends ChannelInboundHandlerAdapter {
+    private final WorkerLoop loop;
+    private final BiConsumer<PeerConnection, String> closeListener;
+    private final Queue<Call> calls = new ArrayDeque<>();
+    private @Nullable Channel channel;
+    private boolean isAuthenticated;
+    private boolean isClosed;
+    private int silentTickCount;
+
+    private record Call(ReadRequest request, ResponseHandler handler) {}
+
+    /** {@code closeListener} gets the reason, before the pending calls fail. */
+    PeerConnection(WorkerLoop loop, BiConsumer<PeerConnection, String> closeListener) {
+        this.loop = loop;
+        this.closeListener = closeListener;
+    }
+
+    void sendRequest(ReadRequest request, ResponseHandler handler) {
+        calls.add(new Call(request, handler));
+        if (isAuthenticated) {
+            writeRequest(request);
+        }
+    }
+
+    private void writeRequest(ReadRequest request) {
+        if (channel != null) {
+            channel.writeAndFlush(
+                    MessageCodec.encodeMessage(channel.alloc(), request), channel.voidPromise());
+        }
+    }
+
+    boolean hasPendingCalls() {
+        return !calls.isEmpty();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the number of consecutive ticks in which calls were pending and no byte arrived. */
+    int countSilentTick() {
+        silentTickCount = calls.isEmpty() ? 0 : silentTickCount + 1;
+        return silentTickCount;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+        if (isClosed) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent tls && !tls.isSuccess()) {
+            closeConnection(tls.cause().toString());
+        } else if (event == LoopbackHandshake.Event.AUTHENTICATED
+                || event instanceof SslHandshakeCompletionEvent) {
+            LengthFieldBasedFrameDecoder decoder =
+                    new LengthFieldBasedFrameDecoder(
+                            ResponseEncoder.MAX_PAYLOAD_BYTES + ResponseEncoder.MAX_OVERHEAD_BYTES,
+                            0,
+                            Integer.BYTES,
+                            0,
+                            Integer.BYTES);
+            // The payload is then copied once, from the receive buffers to its destination.
+            decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+            context.pipeline().addBefore(context.name(), null, decoder);
+            isAuthenticated = true;
+            List.copyOf(calls).forEach(call -> writeRequest(call.request()));
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        silentTickCount = 0;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+        ByteBuf frame = (ByteBuf) message;
+        try {
+            if (!isAuthenticated || calls.isEmpty()) {
+                throw new IOException("the peer sent a response without a request");
+            }
+            int trailerEnd = frame.writerIndex() - Integer.BYTES;
+            int trailerBytes = frame.getInt(trailerEnd);
+            ByteBuf payload = frame.readSlice(trailerEnd - trailerBytes - frame.readerIndex());
+            ReadResponse response =
+                    ReadResponse.parseFrom(ByteBufUtil.getBytes(frame.readSlice(trailerBytes)));
+            validateResponse(calls.element().request(), response, payload.readableBytes());
+            ResponseHandler handler = calls.remove().handler();
+            loop.runGuarded(() -> handler.handleResponse(response, payload));
+        } finally {
+            frame.release();
+        }
+    }
+
+    private static void validateResponse(
+            ReadRequest request, ReadResponse response, int payloadBytes) throws IOException {
+        int sliceCount = response.getSliceBytesCount();
+        long startOffset = response.getStartOffset();
+        long remainingBytes = -startOffset;
+        for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
+            remainingBytes =
+                    Math.addExact(remainingBytes, Math.max(0, response.getSliceBytes(sliceIndex)));
+        }
+        int requestedCount =
+                request.getKind() == ReadKind.READ_KIND_JAR ? 1 : request.getDigestsCount();
+        boolean isCountValid = sliceCount >= 1 && sliceCount <= requestedCount;
+        boolean isOffsetValid =
+                startOffset == 0
+                        || (isCountValid
+                                && startOffset == request.getResumeOffset()
+                                && startOffset < response.getSliceBytes(0)
+                                && response.getFileId() == request.getResumeFileId());
+        boolean isChunk = sliceCount == 1 && payloadBytes > 0 && payloadBytes < remainingBytes;
+        if (!isCountValid || !isOffsetValid || (payloadBytes != remainingBytes && !isChunk)) {
+            throw new IOException(
+                    "malformed response: sliceCount=%d, startOffset=%d, payloadBytes=%d"
+                            .formatted(sliceCount, startOffset, payloadBytes));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closeConnection("the peer closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeConnection(cause.toString());
+    }
+
+    /** Fails the pending calls in a later action of the loop, so callers need not be reentrant. */
+    void closeConnection(String reason) {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        loop.runGuarded(
+                () -> {
+                    closeListener.accept(this, reason);
+                    List<Call> failedCalls = List.copyOf(calls);
+                    calls.clear();
+                    loop.postAction(
+                            () -> failedCalls.forEach(call -> call.handler().handleFailure()));
+                });
+        if (channel != null) {
+            channel.close();
+        }
+    }
+}

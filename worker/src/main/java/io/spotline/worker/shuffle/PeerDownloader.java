@@ -1,0 +1,118 @@
+package io.spotline.worker.shuffle;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.netty.buffer.ByteBuf;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ReadKind;
+import io.spotline.protocol.message.ReadRequest;
+import io.spotline.protocol.message.ReadResponse;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.disk.PartitionId;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Copies whole files from peers, on the calling thread. Each chunk is a request of its own, so a
+ * fetch on the same connection waits for at most one chunk per copy. The caller verifies the file,
+ * and deletes it after a failure.
+ */
+public final class PeerDownloader {
+    private final WorkerLoop loop;
+    private final PeerClient client;
+
+    private record Chunk(ReadResponse response, ByteBuf payload) {}
+
+    /** The peer answered that it does not have the file. */
+    public static final class FileAbsentException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        FileAbsentException(Peer peer) {
+            super("peer " + Identifiers.formatId(peer.getWorkerId()) + " does not have the file");
+        }
+    }
+
+    public PeerDownloader(WorkerLoop loop, PeerClient client) {
+        this.loop = loop;
+        this.client = client;
+    }
+
+    /** Returns the compute time of the partition in microseconds, as the peer knows it. */
+    public long downloadPartition(Peer peer, PartitionId id, long digest, Path file)
+            throws IOException {
+        ReadRequest request = PeerClient.createRequest(ReadKind.READ_KIND_WHOLE_FILE, id, digest);
+        return downloadFile(peer, request.toBuilder(), file).getComputeMicros();
+    }
+
+    public void downloadJar(Peer peer, String sha256, Path file) throws IOException {
+        downloadFile(
+                peer,
+                ReadRequest.newBuilder().setKind(ReadKind.READ_KIND_JAR).setJarSha256(sha256),
+                file);
+    }
+
+    private ReadResponse downloadFile(Peer peer, ReadRequest.Builder request, Path file)
+            throws IOException {
+        request.setMaxPayloadBytes(ResponseEncoder.MAX_PAYLOAD_BYTES);
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+            while (true) {
+                Chunk chunk = requestChunk(peer, request.build());
+                ReadResponse response = chunk.response();
+                ByteBuf payload = chunk.payload();
+                long position = response.getStartOffset();
+                try {
+                    while (payload.isReadable()) {
+                        position += payload.readBytes(channel, position, payload.readableBytes());
+                    }
+                } finally {
+                    loop.postAction(payload::release);
+                }
+                if (response.getSliceBytes(0) < 0) {
+                    throw new FileAbsentException(peer);
+                }
+                if (position == response.getSliceBytes(0)) {
+                    channel.truncate(position);
+                    return response;
+                }
+                request.setResumeFileId(response.getFileId()).setResumeOffset(position);
+            }
+        }
+    }
+
+    private Chunk requestChunk(Peer peer, ReadRequest request) throws IOException {
+        CompletableFuture<Chunk> result = new CompletableFuture<>();
+        ResponseHandler handler =
+                new ResponseHandler() {
+                    @Override
+                    public void handleResponse(ReadResponse response, ByteBuf payload) {
+                        if (!result.complete(new Chunk(response, payload.retain()))) {
+                            payload.release();
+                        }
+                    }
+
+                    @Override
+                    public void handleFailure() {
+                        result.completeExceptionally(new IOException("the connection failed"));
+                    }
+                };
+        loop.postAction(() -> client.sendRequest(peer, request, handler));
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new IOException(
+                    "peer " + Identifiers.formatId(peer.getWorkerId()) + " is unreachable", e);
+        } catch (InterruptedException _) {
+            if (!result.cancel(false) && !result.isCompletedExceptionally()) {
+                loop.postAction(result.resultNow().payload()::release);
+            }
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the download was cancelled");
+        }
+    }
+}

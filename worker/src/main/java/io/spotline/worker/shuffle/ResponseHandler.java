@@ -1,0 +1,16 @@
+package io.spotline.worker.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import io.spotline.protocol.message.ReadResponse;
+
+/** Receives the outcome of one request: exactly one call, on the worker loop. */
+interface ResponseHandler {
+    /**
+     * Takes a response whose lengths agree with the request and with {@code payload}. The payload
+     * is valid during the call, unless the handler retains it.
+     */
+    void handleResponse(ReadResponse response, ByteBuf payload);
+
+    /** The peer refused or closed the connection, stayed silent, or was announced as lost. */
+    void handleFailure();
+}

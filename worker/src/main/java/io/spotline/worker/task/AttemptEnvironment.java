@@ -1,0 +1,98 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The compute phase of one attempt, which runs in a slot. */
+final class AttemptEnvironment implements TaskEnvironment {
+    private final TaskServices services;
+    private final List<List<MemorySegment>> inputs;
+    private final SourceInput source;
+    private final Path outputFile;
+    private final Cancellation cancellation;
+    private @Nullable Path scratchDirectory;
+
+    AttemptEnvironment(
+            TaskServices services,
+            List<List<MemorySegment>> inputs,
+            SourceInput source,
+            Path outputFile,
+            Cancellation cancellation) {
+        this.services = services;
+        this.inputs = inputs;
+        this.source = source;
+        this.outputFile = outputFile;
+        this.cancellation = cancellation;
+    }
+
+    PartitionInfo runTask(LoadedJob job, TaskSpec task) throws TaskFailedException, IOException {
+        try {
+            PartitionInfo info = job.runTask(task, this);
+            throwSourceFailure();
+            return info;
+        } catch (TaskFailedException e) {
+            throwSourceFailure();
+            throw e;
+        } finally {
+            source.closeStreams();
+            if (scratchDirectory != null) {
+                DataDirectory.deleteTree(scratchDirectory);
+            }
+        }
+    }
+
+    private void throwSourceFailure() throws IOException {
+        IOException failure = source.getFailure();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public List<MemorySegment> getInputSegments(int inputIndex) {
+        return inputs.get(inputIndex);
+    }
+
+    @Override
+    public InputStream openSource(InputSplit split, long offset) {
+        return source.openSource(split, offset);
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return services.slots().getSlotMemoryBytes();
+    }
+
+    @Override
+    public synchronized Path getScratchDirectory() throws IOException {
+        if (scratchDirectory == null) {
+            scratchDirectory =
+                    Files.createDirectory(
+                            services.fetchContext().directory().allocatePath("scratch", ""));
+        }
+        return scratchDirectory;
+    }
+
+    @Override
+    public Path getOutputFile() {
+        return outputFile;
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return cancellation.isCancelled();
+    }
+}

@@ -1,0 +1,153 @@
+package io.spotline.worker.task;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.LocationTable;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the leader's commands to this worker's jobs, tasks and transfers, on the worker loop. */
+public final class CommandDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
+
+    private final TaskServices services;
+    private final FetchContext context;
+    private final Map<Long, WorkerJob> jobsById = new LinkedHashMap<>();
+    private final Map<Long, TaskAttempt> attemptsById = new LinkedHashMap<>();
+    private final Map<Long, PartitionTransfer> transfersById = new HashMap<>();
+
+    public CommandDispatcher(TaskServices services) {
+        this.services = services;
+        context = services.fetchContext();
+    }
+
+    public boolean hasJobs() {
+        return !jobsById.isEmpty();
+    }
+
+    /** Adds the jobs, the running tasks and the inventory to {@code registration}. */
+    public void describeState(Registration.Builder registration) {
+        registration
+                .addAllJobIds(jobsById.keySet())
+                .addAllPartitions(context.partitions().listPartitions());
+        attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
+    }
+
+    public void applyCommands(LeaderMessage message) {
+        message.getEndedJobIdsList().forEach(this::endJob);
+        message.getStartedJobsList().forEach(this::startJob);
+        message.getLostWorkerIdsList().forEach(context.peers()::markPeerLost);
+        if (message.getLocationsCount() > 0) {
+            applyLocations(message.getLocationsList());
+        }
+        for (long attemptId : message.getCancelledAttemptIdsList()) {
+            TaskAttempt attempt = attemptsById.get(attemptId);
+            if (attempt != null) {
+                attempt.cancelAttempt();
+            }
+        }
+        context.partitions()
+                .deletePartitions(
+                        message.getDeletedPartitionsList().stream()
+                                .map(PartitionId::fromKey)
+                                .toList());
+        message.getTasksList().forEach(this::startTask);
+        message.getTransfersList().forEach(this::startTransfer);
+        for (StageKey stage : message.getReleasedInputsList()) {
+            WorkerJob job = jobsById.get(stage.getJobId());
+            if (job != null) {
+                job.releaseInput(stage.getStageIndex());
+            }
+        }
+    }
+
+    /** Ends every job, as the worker stops. */
+    public void endAllJobs() {
+        List.copyOf(jobsById.keySet()).forEach(this::endJob);
+    }
+
+    private void endJob(long jobId) {
+        WorkerJob job = jobsById.remove(jobId);
+        if (job == null) {
+            return;
+        }
+        job.endJob();
+        for (Map.Entry<Long, TaskAttempt> entry : Map.copyOf(attemptsById).entrySet()) {
+            if (entry.getValue().getJob() == job) {
+                attemptsById.remove(entry.getKey());
+                entry.getValue().cancelAttempt();
+            }
+        }
+        transfersById.values().stream()
+                .filter(transfer -> transfer.getJob() == job)
+                .forEach(PartitionTransfer::cancelTransfer);
+        context.partitions().deleteJob(jobId);
+        if (jobsById.isEmpty()) {
+            context.peers().clearPeerHealth();
+        }
+    }
+
+    private void startJob(JobStart start) {
+        long jobId = start.getDefinition().getJobId();
+        if (!jobsById.containsKey(jobId)) {
+            WorkerJob job = new WorkerJob(services, start);
+            jobsById.put(jobId, job);
+            // A failure is reported by the first task, which loads the job again.
+            job.loadJob(_ -> {});
+        }
+    }
+
+    private void applyLocations(List<LocationUpdate> updates) {
+        for (LocationUpdate update : updates) {
+            for (Peer peer : update.getPeersList()) {
+                context.peers().markPeerAlive(peer.getWorkerId());
+            }
+            WorkerJob job = jobsById.get(update.getStage().getJobId());
+            if (job != null) {
+                job.getTable(update.getStage().getStageIndex()).applyUpdate(update);
+            }
+        }
+        // A peer that is alive again can serve the fetches of any table.
+        for (WorkerJob job : jobsById.values()) {
+            job.getTables().forEach(LocationTable::resumeFetches);
+        }
+    }
+
+    private void startTask(TaskSpec spec) {
+        long attemptId = spec.getAttemptId();
+        WorkerJob job = jobsById.get(spec.getKey().getJobId());
+        if (job == null) {
+            LOG.warn("Ignoring attempt {} of an unknown job", Identifiers.formatId(attemptId));
+        } else if (!attemptsById.containsKey(attemptId)) {
+            TaskAttempt attempt =
+                    new TaskAttempt(services, job, spec, () -> attemptsById.remove(attemptId));
+            attemptsById.put(attemptId, attempt);
+            attempt.startAttempt();
+        }
+    }
+
+    private void startTransfer(Transfer spec) {
+        long transferId = spec.getTransferId();
+        WorkerJob job = jobsById.get(spec.getKey().getJobId());
+        if (job == null) {
+            LOG.warn("Ignoring transfer {} of an unknown job", Identifiers.formatId(transferId));
+        } else if (!transfersById.containsKey(transferId)) {
+            PartitionTransfer transfer = new PartitionTransfer(services, job, spec);
+            transfersById.put(transferId, transfer);
+            transfer.startTransfer(() -> transfersById.remove(transferId));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.Peer;
+import io.spotline.worker.disk.JarCache;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains a job's jar and builds its graph, on the calling thread. Every job gets a new class
+ * loader, because static state left by an earlier job could change its results.
+ */
+final class JobInstaller {
+    private static final Logger LOG = LoggerFactory.getLogger(JobInstaller.class);
+    // Each silent peer costs a timeout.
+    private static final int MAX_PEER_COUNT = 2;
+
+    private final TaskServices services;
+    private final JobStart start;
+    private final JobDefinition definition;
+    private final Path jarFile;
+
+    /** The caller deletes {@code jarFile} after the job. */
+    JobInstaller(TaskServices services, JobStart start, Path jarFile) {
+        this.services = services;
+        this.start = start;
+        this.definition = start.getDefinition();
+        this.jarFile = jarFile;
+    }
+
+    LoadedJob installJob() throws TaskFailedException, IOException {
+        if (!linkCachedJar()) {
+            if (!downloadFromPeers()) {
+                downloadFromStore();
+            }
+            services.jars().addJar(definition.getJarSha256(), jarFile);
+        }
+        LoadedJob job;
+        try {
+            job =
+                    JobLoader.loadJob(
+                            jarFile, definition.getClassName(), definition.getArgumentsMap());
+        } catch (InvalidJobException e) {
+            throw TaskFailures.createFailure(
+                    FailureKind.FAILURE_KIND_FATAL, String.valueOf(e.getMessage()), e);
+        }
+        String fingerprint = job.getStageGraph().getFingerprint();
+        if (!fingerprint.equals(definition.getFingerprint())) {
+            job.close();
+            throw TaskFailures.createFailure(
+                    FailureKind.FAILURE_KIND_FATAL,
+                    ("%s defines a graph with fingerprint=%s on a worker, but %s at submission;"
+                                    + " the graph must depend only on the job's arguments")
+                            .formatted(
+                                    definition.getClassName(),
+                                    fingerprint,
+                                    definition.getFingerprint()));
+        }
+        return job;
+    }
+
+    private boolean linkCachedJar() {
+        try {
+            return services.jars().linkJar(definition.getJarSha256(), jarFile) && hasExpectedHash();
+        } catch (IOException e) {
+            LOG.info("Cannot use the cached jar: {}", e.toString());
+            return false;
+        }
+    }
+
+    private boolean downloadFromPeers() {
+        List<Peer> holders = new ArrayList<>(start.getJarHoldersList());
+        holders.removeIf(holder -> holder.getWorkerId() == services.fetchContext().workerId());
+        Collections.shuffle(holders);
+        for (Peer holder : holders.subList(0, Math.min(holders.size(), MAX_PEER_COUNT))) {
+            try {
+                Files.deleteIfExists(jarFile);
+                services.createDownloader().downloadJar(holder, definition.getJarSha256(), jarFile);
+                if (hasExpectedHash()) {
+                    return true;
+                }
+            } catch (IOException e) {
+                LOG.debug("Cannot download the jar from a peer", e);
+            }
+        }
+        return false;
+    }
+
+    private void downloadFromStore() throws IOException, TaskFailedException {
+        Files.deleteIfExists(jarFile);
+        services.store()
+                .callUntilAvailable(
+                        store -> {
+                            store.downloadFile(definition.getJarUri(), jarFile);
+                            return jarFile;
+                        });
+        if (!hasExpectedHash()) {
+            throw TaskFailures.createFailure(
+                    FailureKind.FAILURE_KIND_FATAL,
+                    "the jar %s does not have sha256=%s"
+                            .formatted(definition.getJarUri(), definition.getJarSha256()));
+        }
+    }
+
+    private boolean hasExpectedHash() throws IOException {
+        return JarCache.computeSha256(jarFile).equalsIgnoreCase(definition.getJarSha256());
+    }
+}

@@ -1,0 +1,214 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.execution.partition.PartitionFile;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.StorageUris;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.StoredPartition;
+import io.spotline.worker.shuffle.PeerDownloader;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One COPY, RESTORE or UPLOAD. The bytes move on a pool thread, and the loop records the result.
+ */
+final class PartitionTransfer {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionTransfer.class);
+
+    private final TaskServices services;
+    private final PartitionStore partitions;
+    private final WorkerJob job;
+    private final Transfer transfer;
+    private final PartitionId id;
+    private final Cancellation cancellation = new Cancellation();
+
+    /** {@code newFile} is a verified download that is not yet in the inventory. */
+    private record Result(TransferOutcome outcome, PartitionInfo info, @Nullable Path newFile) {}
+
+    PartitionTransfer(TaskServices services, WorkerJob job, Transfer transfer) {
+        this.services = services;
+        this.job = job;
+        this.transfer = transfer;
+        partitions = services.fetchContext().partitions();
+        id = PartitionId.fromKey(transfer.getKey());
+    }
+
+    WorkerJob getJob() {
+        return job;
+    }
+
+    void startTransfer(Runnable finishListener) {
+        // Looking the partition up here orders it before the leader's later deletions.
+        StoredPartition existing = partitions.findPartition(id, transfer.getDigest());
+        services.getLoop()
+                .runBlocking(
+                        () -> cancellation.runInterruptibly(() -> runTransfer(existing)),
+                        result -> {
+                            finishListener.run();
+                            finishTransfer(result);
+                        });
+    }
+
+    void cancelTransfer() {
+        cancellation.interruptThreads();
+    }
+
+    private Result runTransfer(@Nullable StoredPartition existing) {
+        try {
+            boolean isValid = existing != null && partitions.verifyPartition(existing);
+            if (transfer.getKind() != TransferKind.TRANSFER_KIND_UPLOAD) {
+                return existing != null && isValid
+                        ? createSuccess(existing.info(), null)
+                        : downloadPartition();
+            }
+            return existing != null && isValid
+                    ? uploadPartition(existing)
+                    : createFailure(TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID);
+        } catch (IOException | IllegalArgumentException e) {
+            if (!cancellation.isCancelled()) {
+                LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.toString());
+            }
+            return createFailure(
+                    isSourceInvalid(e)
+                            ? TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
+                            : TransferOutcome.TRANSFER_OUTCOME_FAILED);
+        }
+    }
+
+    private boolean isSourceInvalid(Exception failure) {
+        return transfer.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
+                && (failure instanceof CorruptPartitionException
+                        || failure instanceof PeerDownloader.FileAbsentException
+                        || failure instanceof ObjectNotFoundException
+                        || failure instanceof ObjectChangedException);
+    }
+
+    private Result uploadPartition(StoredPartition partition) throws IOException {
+        String uri = getCheckpointUri(transfer.getTransferId());
+        services.store()
+                .callOnce(
+                        store -> {
+                            store.putFile(uri, partition.file());
+                            return uri;
+                        });
+        return createSuccess(
+                partition.info().toBuilder().setObjectId(transfer.getTransferId()).build(), null);
+    }
+
+    private Result downloadPartition() throws IOException {
+        Path file = partitions.allocateFile(id);
+        boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
+        try {
+            long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);
+            PartitionFile index = StoredPartition.verifyFile(file, transfer.getDigest());
+            PartitionInfo info =
+                    PartitionInfo.newBuilder()
+                            .setKey(transfer.getKey())
+                            .setDigest(index.getDigest())
+                            .setRecordCount(index.getRecordCount())
+                            .setRawBytes(index.getRawBytes())
+                            .setStoredBytes(index.getStoredBytes())
+                            .setComputeMicros(computeMicros)
+                            .build();
+            return createSuccess(info, file);
+        } catch (IOException e) {
+            DataDirectory.deleteTree(file);
+            if (isCopy && e instanceof CorruptPartitionException) {
+                services.getLoop().postAction(this::requestSourceVerification);
+            }
+            throw e;
+        }
+    }
+
+    private void requestSourceVerification() {
+        services.fetchContext()
+                .peers()
+                .requestVerification(transfer.getSource(), id, transfer.getDigest());
+    }
+
+    private long copyFromPeer(Path file) throws IOException {
+        return services.createDownloader()
+                .downloadPartition(transfer.getSource(), id, transfer.getDigest(), file);
+    }
+
+    /** Returns the compute time, which a checkpoint object does not record: 0. */
+    private long restoreFromStore(Path file) throws IOException {
+        return services.store()
+                .callOnce(
+                        store -> {
+                            store.downloadFile(getCheckpointUri(transfer.getObjectId()), file);
+                            return 0L;
+                        });
+    }
+
+    private String getCheckpointUri(long objectId) {
+        return StorageUris.joinUri(
+                job.getDefinition().getCheckpointUri(),
+                id.stageIndex() + "/" + id.partitionIndex() + "-" + Identifiers.formatId(objectId));
+    }
+
+    private static Result createSuccess(PartitionInfo info, @Nullable Path newFile) {
+        return new Result(TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED, info, newFile);
+    }
+
+    private Result createFailure(TransferOutcome outcome) {
+        return new Result(
+                outcome, PartitionInfo.newBuilder().setKey(transfer.getKey()).build(), null);
+    }
+
+    private void finishTransfer(Result result) {
+        Path newFile = result.newFile();
+        if (job.isEnded()) {
+            if (newFile != null) {
+                services.getLoop().runBlocking(() -> DataDirectory.deleteTree(newFile));
+            }
+            return;
+        }
+        if (result.outcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED
+                && !updateInventory(result)) {
+            result = createFailure(TransferOutcome.TRANSFER_OUTCOME_FAILED);
+        }
+        services.events()
+                .reportEvent(
+                        WorkerEvent.newBuilder()
+                                .setTransferFinished(
+                                        TransferFinished.newBuilder()
+                                                .setTransferId(transfer.getTransferId())
+                                                .setKind(transfer.getKind())
+                                                .setOutcome(result.outcome())
+                                                .setPartition(result.info())));
+    }
+
+    /** Returns false if a download does not leave the partition in the inventory. */
+    private boolean updateInventory(Result result) {
+        if (transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+            partitions.recordObjectId(result.info());
+            return true;
+        }
+        try {
+            if (result.newFile() != null) {
+                partitions.addPartition(
+                        new StoredPartition(
+                                result.info(), transfer.getTransferId(), result.newFile()));
+            }
+        } catch (IOException e) {
+            LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.getMessage());
+        }
+        return partitions.findPartition(id, transfer.getDigest()) != null;
+    }
+}

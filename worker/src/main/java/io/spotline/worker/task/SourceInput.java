@@ -1,0 +1,196 @@
+package io.spotline.worker.task;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.StorageUris;
+import io.spotline.worker.shuffle.MemoryPool;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input objects of one source task, with the start of its splits prefetched. It remembers the
+ * first I/O failure, so that an input format cannot hide one or turn it into a user error.
+ */
+final class SourceInput {
+    // A reader starts slightly before its split, and finishes the record that crosses the end.
+    private static final int MARGIN_BYTES = 16 << 10;
+    private static final int COPY_BUFFER_BYTES = 64 << 10;
+
+    private final StoreClient store;
+    private final MemoryPool memory;
+    private final List<Prefetch> prefetches = new ArrayList<>();
+    private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
+    private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable IOException failure;
+
+    private record Prefetch(ObjectInfo object, long startOffset, MemorySegment content) {}
+
+    /** Reserves up to {@code maxPrefetchBytes}. The kernel already reads ahead in local files. */
+    SourceInput(
+            StoreClient store, MemoryPool memory, List<InputSplit> splits, long maxPrefetchBytes) {
+        this.store = store;
+        this.memory = memory;
+        long availableBytes = maxPrefetchBytes;
+        for (InputSplit split : splits) {
+            long startOffset = Math.max(0, split.getStartOffset() - MARGIN_BYTES);
+            long endOffset = Math.min(split.getObjectLength(), split.getEndOffset() + MARGIN_BYTES);
+            MemorySegment content =
+                    StorageUris.isS3Uri(split.getUri())
+                            ? memory.allocateMemory(
+                                    Math.min(availableBytes, endOffset - startOffset))
+                            : null;
+            if (content != null) {
+                availableBytes -= content.byteSize();
+                prefetches.add(new Prefetch(getObject(split), startOffset, content));
+            }
+        }
+        pendingPrefetches.addAll(prefetches);
+    }
+
+    private static ObjectInfo getObject(InputSplit split) {
+        return new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
+    }
+
+    int getPrefetchCount() {
+        return prefetches.size();
+    }
+
+    /** Reads pending ranges until none is left, through outages. Several threads may call it. */
+    int prefetchRanges() throws IOException {
+        byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+        int rangeCount = 0;
+        for (Prefetch next; (next = pendingPrefetches.poll()) != null; rangeCount++) {
+            Prefetch prefetch = next;
+            long endOffset = prefetch.startOffset() + prefetch.content().byteSize();
+            store.callUntilAvailable(
+                    objects -> {
+                        try (InputStream input =
+                                objects.openRange(
+                                        prefetch.object(), prefetch.startOffset(), endOffset)) {
+                            return fillSegment(input, prefetch.content(), copyBuffer);
+                        }
+                    });
+        }
+        return rangeCount;
+    }
+
+    private static MemorySegment fillSegment(
+            InputStream input, MemorySegment target, byte[] copyBuffer) throws IOException {
+        long offset = 0;
+        for (int byteCount; (byteCount = input.read(copyBuffer)) >= 0; offset += byteCount) {
+            MemorySegment.copy(copyBuffer, 0, target, JAVA_BYTE, offset, byteCount);
+        }
+        if (offset != target.byteSize()) {
+            throw new EOFException(
+                    "read %d bytes of a range of %d".formatted(offset, target.byteSize()));
+        }
+        return target;
+    }
+
+    InputStream openSource(InputSplit split, long offset) {
+        ObjectInfo object = getObject(split);
+        MemorySegment prefix = MemorySegment.NULL;
+        for (Prefetch prefetch : prefetches) {
+            long contentOffset = offset - prefetch.startOffset();
+            if (prefetch.object().equals(object)
+                    && contentOffset >= 0
+                    && prefetch.content().byteSize() - contentOffset > prefix.byteSize()) {
+                prefix = prefetch.content().asSlice(contentOffset);
+            }
+        }
+        SourceStream stream = new SourceStream(object, offset, prefix);
+        streams.add(stream);
+        return stream;
+    }
+
+    @Nullable IOException getFailure() {
+        return failure;
+    }
+
+    /** Closes the streams that the task left open. */
+    void closeStreams() {
+        List.copyOf(streams).forEach(SourceStream::close);
+    }
+
+    void freeMemory() {
+        prefetches.forEach(prefetch -> memory.freeMemory(prefetch.content()));
+        prefetches.clear();
+    }
+
+    /** Serves the prefetched prefix, and opens the object only if the task reads beyond it. */
+    private final class SourceStream extends InputStream {
+        private final ObjectInfo object;
+        private final long startOffset;
+        private final MemorySegment prefix;
+        private long prefixOffset;
+        private @Nullable InputStream remainder;
+        private boolean isClosed;
+
+        SourceStream(ObjectInfo object, long startOffset, MemorySegment prefix) {
+            this.object = object;
+            this.startOffset = startOffset;
+            this.prefix = prefix;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] target = new byte[1];
+            return read(target, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(target[0]);
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            Objects.checkFromIndexSize(offset, length, target.length);
+            if (isClosed) {
+                throw new IOException("the stream of " + object.uri() + " is closed");
+            }
+            if (prefixOffset < prefix.byteSize()) {
+                int byteCount = (int) Math.min(length, prefix.byteSize() - prefixOffset);
+                MemorySegment.copy(prefix, JAVA_BYTE, prefixOffset, target, offset, byteCount);
+                prefixOffset += byteCount;
+                return byteCount;
+            }
+            long remainderOffset = startOffset + prefix.byteSize();
+            if (prefix.byteSize() > 0 && remainderOffset == object.length()) {
+                return length == 0 ? 0 : -1;
+            }
+            try {
+                return store.callOnce(
+                        objects -> {
+                            if (remainder == null) {
+                                remainder = objects.openObject(object, remainderOffset);
+                            }
+                            return remainder.read(target, offset, length);
+                        });
+            } catch (IOException e) {
+                if (failure == null) {
+                    failure = e;
+                }
+                throw e;
+            }
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            streams.remove(this);
+            try {
+                if (remainder != null) {
+                    remainder.close();
+                }
+            } catch (IOException _) {
+                // The bytes that were read remain valid.
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.spotline.worker.task;
+
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
+import io.spotline.worker.concurrent.EventSink;
+import io.spotline.worker.concurrent.WorkerLoop;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The object store, and the report of whether it is reachable. Thread-safe. */
+public final class StoreClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private final WorkerLoop loop;
+    private final EventSink events;
+    private final ObjectStore store;
+    private final AtomicBoolean hasLoadedS3Client = new AtomicBoolean();
+    private volatile boolean isReachable = true;
+
+    @FunctionalInterface
+    interface StoreCall<T> {
+        T callStore(ObjectStore store) throws IOException;
+    }
+
+    public StoreClient(WorkerLoop loop, EventSink events) {
+        this.loop = loop;
+        this.events = events;
+        store = ObjectStores.createDefault();
+    }
+
+    public boolean isReachable() {
+        return isReachable;
+    }
+
+    /** Loads the S3 SDK in the background, once, by looking up {@code uri} if it is in S3. */
+    void preloadClient(String uri) {
+        if (StorageUris.isS3Uri(uri) && !hasLoadedS3Client.getAndSet(true)) {
+            loop.runBlocking(() -> probeStore(uri));
+        }
+    }
+
+    /** Runs {@code call}, and records an outage before it rethrows one. */
+    <T> T callOnce(StoreCall<T> call) throws IOException {
+        try {
+            return call.callStore(store);
+        } catch (StoreUnavailableException e) {
+            loop.postAction(() -> beginOutage(e));
+            throw e;
+        }
+    }
+
+    /** Repeats {@code call} during an outage, until it ends or the thread is interrupted. */
+    <T> T callUntilAvailable(StoreCall<T> call) throws IOException {
+        while (true) {
+            try {
+                return callOnce(call);
+            } catch (StoreUnavailableException e) {
+                try {
+                    Thread.sleep(RETRY_DELAY);
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                    throw new InterruptedIOException("cancelled while " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    private void beginOutage(StoreUnavailableException cause) {
+        if (isReachable) {
+            LOG.warn("{}", cause.getMessage());
+            setReachable(false);
+            scheduleProbe(cause.getUri());
+        }
+    }
+
+    // The leader may send no more work that uses the store, so only a probe ends the outage.
+    private void scheduleProbe(String uri) {
+        loop.scheduleAction(
+                RETRY_DELAY,
+                () ->
+                        loop.runBlocking(
+                                () -> probeStore(uri),
+                                hasAnswered -> {
+                                    if (hasAnswered) {
+                                        LOG.info("The store is reachable again");
+                                        setReachable(true);
+                                    } else {
+                                        scheduleProbe(uri);
+                                    }
+                                }));
+    }
+
+    private boolean probeStore(String uri) {
+        try {
+            store.findObject(uri);
+            return true;
+        } catch (IOException | IllegalArgumentException e) {
+            return !(e instanceof StoreUnavailableException);
+        }
+    }
+
+    private void setReachable(boolean isNowReachable) {
+        isReachable = isNowReachable;
+        events.reportEvent(WorkerEvent.newBuilder().setStoreReachable(isNowReachable));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

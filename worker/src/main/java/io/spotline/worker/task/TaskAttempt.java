@@ -1,0 +1,335 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.storage.OutputLayout;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.StoredPartition;
+import io.spotline.worker.shuffle.InputFetch;
+import io.spotline.worker.shuffle.MemoryPool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt of a task, from its lease to its result. Confined to the worker loop. */
+final class TaskAttempt {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskAttempt.class);
+    private static final int MAX_PREFETCH_THREAD_COUNT = 8;
+    // A slot's share of the fetch budget is divided among this many leased source tasks.
+    private static final int PREFETCHING_TASKS_PER_SLOT = 4;
+    private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(1);
+    private static final Duration SLOT_REPLACEMENT_DELAY = Duration.ofSeconds(5);
+
+    private enum Phase {
+        FETCHING,
+        /** Queued for a slot, or in one. */
+        COMPUTING,
+        UPLOADING,
+        FINISHED
+    }
+
+    private final TaskServices services;
+    private final WorkerLoop loop;
+    private final PartitionStore partitions;
+    private final WorkerJob job;
+    private final TaskSpec spec;
+    private final Stage stage;
+    private final Runnable finishListener;
+    private final Path outputFile;
+    private final SourceInput source;
+    private final Cancellation cancellation = new Cancellation();
+    private final List<InputFetch> fetches = new ArrayList<>();
+    private Phase phase = Phase.FETCHING;
+    private @Nullable LoadedJob loadedJob;
+    private SlotPool.@Nullable Ticket ticket;
+    private int pendingFetchCount;
+    private int prefetchThreadCount;
+    private boolean areInputsFetched;
+    private boolean isSlotReplaced;
+    private long computeMicros;
+
+    TaskAttempt(TaskServices services, WorkerJob job, TaskSpec spec, Runnable finishListener) {
+        this.services = services;
+        this.job = job;
+        this.spec = spec;
+        this.finishListener = finishListener;
+        loop = services.getLoop();
+        partitions = services.fetchContext().partitions();
+        stage = job.getStage(spec.getKey().getStageIndex());
+        outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
+        MemoryPool memory = services.fetchContext().memory();
+        long maxPrefetchBytes =
+                memory.getBudgetBytes()
+                        / services.slots().getSlotCount()
+                        / PREFETCHING_TASKS_PER_SLOT;
+        source = new SourceInput(services.store(), memory, spec.getSplitsList(), maxPrefetchBytes);
+    }
+
+    WorkerJob getJob() {
+        return job;
+    }
+
+    RunningTask describeTask() {
+        return RunningTask.newBuilder()
+                .setAttemptId(spec.getAttemptId())
+                .setKey(spec.getKey())
+                .setInputsFetched(areInputsFetched)
+                .build();
+    }
+
+    void startAttempt() {
+        job.addAttempt();
+        prefetchThreadCount = Math.min(source.getPrefetchCount(), MAX_PREFETCH_THREAD_COUNT);
+        for (int index = 0; index < prefetchThreadCount; index++) {
+            runStep(source::prefetchRanges, this::finishPrefetch);
+        }
+        for (int index = 0; index < stage.getInputsCount(); index++) {
+            fetches.add(job.fetchInput(stage.getInputs(index), spec.getInputs(index)));
+        }
+        pendingFetchCount = fetches.size();
+        for (InputFetch fetch : List.copyOf(fetches)) {
+            fetch.addCompletionListener(() -> finishFetch(fetch.getFailure()));
+        }
+        job.loadJob(this::finishLoading);
+        queueIfReady();
+    }
+
+    private <T> void runStep(Outcome.Step<T> step, Consumer<Outcome<T>> outcomeHandler) {
+        loop.runBlocking(
+                () -> cancellation.runInterruptibly(() -> Outcome.captureOutcome(step)),
+                outcomeHandler);
+    }
+
+    private void finishPrefetch(Outcome<Integer> outcome) {
+        prefetchThreadCount--;
+        if (phase == Phase.FINISHED) {
+            releaseInputs();
+        } else if (outcome instanceof Outcome.Failed<Integer>(TaskFailedException failure)) {
+            failAttempt(failure);
+        }
+        queueIfReady();
+    }
+
+    private void finishFetch(@Nullable IOException failure) {
+        pendingFetchCount--;
+        if (failure != null) {
+            failAttempt(TaskFailures.classifyException(failure));
+        }
+        queueIfReady();
+    }
+
+    private void finishLoading(Outcome<LoadedJob> outcome) {
+        switch (outcome) {
+            case Outcome.Succeeded<LoadedJob>(LoadedJob code) -> loadedJob = code;
+            case Outcome.Failed<LoadedJob>(TaskFailedException failure) -> failAttempt(failure);
+        }
+        queueIfReady();
+    }
+
+    private void queueIfReady() {
+        if (phase != Phase.FETCHING || pendingFetchCount > 0) {
+            return;
+        }
+        if (!areInputsFetched) {
+            areInputsFetched = true;
+            reportEvent(WorkerEvent.newBuilder().setInputsFetchedAttemptId(spec.getAttemptId()));
+        }
+        LoadedJob code = loadedJob;
+        if (code != null && prefetchThreadCount == 0) {
+            phase = Phase.COMPUTING;
+            AttemptEnvironment environment =
+                    new AttemptEnvironment(
+                            services,
+                            fetches.stream().map(InputFetch::getSegments).toList(),
+                            source,
+                            outputFile,
+                            cancellation);
+            ticket =
+                    services.slots()
+                            .submitTask(
+                                    spec.getPriority(),
+                                    () -> loop.runGuarded(() -> computeInSlot(code, environment)));
+        }
+    }
+
+    /** The only method that runs off the loop. */
+    private void computeInSlot(LoadedJob code, AttemptEnvironment environment) {
+        long startNanos = System.nanoTime();
+        loop.postAction(
+                () ->
+                        reportEvent(
+                                WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId())));
+        Outcome<PartitionInfo> outcome =
+                cancellation.runInterruptibly(
+                        () -> Outcome.captureOutcome(() -> environment.runTask(code, spec)));
+        long slotMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+        loop.postAction(() -> finishComputing(outcome, slotMicros));
+    }
+
+    private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
+        computeMicros = slotMicros;
+        releaseInputs();
+        if (isSlotReplaced) {
+            services.slots().adjustThreadCount(-1);
+        }
+        if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
+                && !cancellation.isCancelled()
+                && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
+            phase = Phase.UPLOADING;
+            runStep(() -> uploadPart(info), this::finishAttempt);
+        } else {
+            finishAttempt(outcome);
+        }
+    }
+
+    private PartitionInfo uploadPart(PartitionInfo info) throws IOException {
+        PartFiles.verifyPart(outputFile, info);
+        String uri =
+                OutputLayout.getAttemptUri(
+                        job.getDefinition().getOutputUri(),
+                        spec.getKey().getJobId(),
+                        stage.getOutputName(),
+                        stage.getFileSuffix(),
+                        spec.getKey().getPartitionIndex(),
+                        spec.getAttemptId());
+        services.store()
+                .callUntilAvailable(
+                        store -> {
+                            store.putFile(uri, outputFile);
+                            return uri;
+                        });
+        DataDirectory.deleteTree(outputFile);
+        return info.toBuilder().setObjectId(spec.getAttemptId()).build();
+    }
+
+    private void finishAttempt(Outcome<PartitionInfo> outcome) {
+        if (cancellation.isCancelled()) {
+            failAsCancelled();
+            return;
+        }
+        switch (outcome) {
+            case Outcome.Succeeded<PartitionInfo>(PartitionInfo info) ->
+                    commitOutput(info.toBuilder().setComputeMicros(computeMicros).build());
+            case Outcome.Failed<PartitionInfo>(TaskFailedException failure) -> failAttempt(failure);
+        }
+    }
+
+    private void commitOutput(PartitionInfo info) {
+        try {
+            if (phase == Phase.UPLOADING) {
+                partitions.addSinkPart(info);
+            } else {
+                partitions.addPartition(new StoredPartition(info, spec.getAttemptId(), outputFile));
+            }
+        } catch (IOException e) {
+            failAttempt(TaskFailures.classifyException(e));
+            return;
+        }
+        reportResult(
+                WorkerEvent.newBuilder()
+                        .setTaskSucceeded(
+                                TaskSucceeded.newBuilder()
+                                        .setAttemptId(spec.getAttemptId())
+                                        .setPartition(info)));
+    }
+
+    /** Stops the attempt, which reports its end once it no longer uses a slot or the store. */
+    void cancelAttempt() {
+        if (cancellation.isCancelled()) {
+            return;
+        }
+        cancellation.requestCancellation();
+        if (phase == Phase.UPLOADING) {
+            cancellation.interruptThreads();
+        } else if (ticket == null || services.slots().removeTask(ticket)) {
+            failAsCancelled();
+        } else {
+            // The engine polls the flag. The later steps are for user code that blocks or loops.
+            loop.scheduleAction(INTERRUPT_DELAY, cancellation::interruptThreads);
+            loop.scheduleAction(SLOT_REPLACEMENT_DELAY, this::replaceSlotIfOccupied);
+        }
+    }
+
+    private void replaceSlotIfOccupied() {
+        if (phase == Phase.COMPUTING) {
+            LOG.warn("Task {} ignores its cancellation", PartitionId.fromKey(spec.getKey()));
+            isSlotReplaced = true;
+            services.slots().adjustThreadCount(1);
+        }
+    }
+
+    private void failAsCancelled() {
+        failAttempt(
+                TaskFailures.createFailure(
+                        FailureKind.FAILURE_KIND_CANCELLED, "the attempt was cancelled"));
+    }
+
+    private void failAttempt(TaskFailedException failure) {
+        if (phase == Phase.FINISHED) {
+            return;
+        }
+        if (failure.getKind() != FailureKind.FAILURE_KIND_CANCELLED) {
+            LOG.warn(
+                    "Task {} failed with {}: {}",
+                    PartitionId.fromKey(spec.getKey()),
+                    failure.getKind(),
+                    failure.getMessage());
+        }
+        cancellation.interruptThreads();
+        if (phase != Phase.FETCHING) {
+            loop.runBlocking(() -> DataDirectory.deleteTree(outputFile));
+        }
+        reportResult(
+                WorkerEvent.newBuilder()
+                        .setTaskFailed(
+                                TaskFailed.newBuilder()
+                                        .setAttemptId(spec.getAttemptId())
+                                        .setKind(failure.getKind())
+                                        .setFailure(
+                                                TaskFailures.truncateFailure(failure.getFailure())
+                                                        .setStageName(stage.getName()))
+                                        .setComputeMicros(computeMicros)));
+    }
+
+    private void reportResult(WorkerEvent.Builder event) {
+        phase = Phase.FINISHED;
+        releaseInputs();
+        finishListener.run();
+        reportEvent(event);
+        job.removeAttempt();
+    }
+
+    private void reportEvent(WorkerEvent.Builder event) {
+        if (!job.isEnded()) {
+            services.events().reportEvent(event);
+        }
+    }
+
+    private void releaseInputs() {
+        fetches.forEach(InputFetch::releaseFetch);
+        fetches.clear();
+        if (prefetchThreadCount == 0) {
+            source.freeMemory();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.StorageException;
+import io.spotline.storage.StoreUnavailableException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** Classifies the failures that arise outside a job's code. */
+final class TaskFailures {
+    private static final int MAX_TEXT_LENGTH = 32 << 10;
+
+    private TaskFailures() {}
+
+    /** Bounds the texts that come from user code, so that a report always fits in a message. */
+    static Failure.Builder truncateFailure(Failure failure) {
+        return failure.toBuilder()
+                .setMessage(truncateText(failure.getMessage()))
+                .setInput(truncateText(failure.getInput()))
+                .setStackTrace(truncateText(failure.getStackTrace()));
+    }
+
+    private static String truncateText(String text) {
+        return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+    }
+
+    static TaskFailedException createFailure(FailureKind kind, String message) {
+        return new TaskFailedException(
+                kind, Failure.newBuilder().setMessage(message).build(), null);
+    }
+
+    static TaskFailedException createFailure(FailureKind kind, String message, Throwable cause) {
+        StringWriter stackTrace = new StringWriter();
+        cause.printStackTrace(new PrintWriter(stackTrace));
+        Failure.Builder failure =
+                Failure.newBuilder().setMessage(message).setStackTrace(stackTrace.toString());
+        if (cause instanceof StorageException storageException) {
+            failure.setInput(storageException.getUri());
+        }
+        return new TaskFailedException(kind, failure.build(), cause);
+    }
+
+    /** Classifies a failure of the object store or of the local disk. */
+    static TaskFailedException classifyException(IOException cause) {
+        FailureKind kind =
+                switch (cause) {
+                    case ObjectChangedException _, ObjectNotFoundException _ ->
+                            FailureKind.FAILURE_KIND_FATAL;
+                    case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_TRANSIENT;
+                    // A refusal, such as denied access, can be particular to this worker or
+                    // permanent. Only this kind gets a bounded number of retries.
+                    case StorageException _ -> FailureKind.FAILURE_KIND_USER_ERROR;
+                    default -> FailureKind.FAILURE_KIND_TRANSIENT;
+                };
+        String message =
+                cause instanceof StorageException
+                        ? String.valueOf(cause.getMessage())
+                        : "I/O error on the worker: " + cause;
+        return createFailure(kind, message, cause);
+    }
+}

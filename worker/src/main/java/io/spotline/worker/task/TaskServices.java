@@ -1,0 +1,23 @@
+package io.spotline.worker.task;
+
+import io.spotline.worker.concurrent.EventSink;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.PeerDownloader;
+
+/** The parts of a worker that all its jobs share. */
+public record TaskServices(
+        FetchContext fetchContext,
+        EventSink events,
+        StoreClient store,
+        JarCache jars,
+        SlotPool slots) {
+    WorkerLoop getLoop() {
+        return fetchContext.loop();
+    }
+
+    PeerDownloader createDownloader() {
+        return new PeerDownloader(fetchContext.loop(), fetchContext.peers());
+    }
+}

@@ -1,0 +1,173 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.LoadedJob;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageKey;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.shuffle.InputFetch;
+import io.spotline.worker.shuffle.LocationTable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A job's code, location tables and shared inputs on this worker. Confined to the worker loop. */
+final class WorkerJob {
+    private final TaskServices services;
+    private final JobStart start;
+    private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
+    private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
+    private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
+    private final Cancellation loadCancellation = new Cancellation();
+    private final Path jarFile;
+    private @Nullable LoadedJob loadedJob;
+    private boolean isLoading;
+    private boolean isEnded;
+    private int attemptCount;
+
+    private record SharedInput(int stageIndex, InputRange range) {}
+
+    WorkerJob(TaskServices services, JobStart start) {
+        this.services = services;
+        this.start = start;
+        jarFile = services.fetchContext().directory().allocatePath("job", ".jar");
+    }
+
+    JobDefinition getDefinition() {
+        return start.getDefinition();
+    }
+
+    Stage getStage(int stageIndex) {
+        return start.getGraph().getStages(stageIndex);
+    }
+
+    boolean isEnded() {
+        return isEnded;
+    }
+
+    /** Passes the job's code to {@code listener}. After a failure, the next call tries again. */
+    void loadJob(Consumer<Outcome<LoadedJob>> listener) {
+        if (loadedJob != null) {
+            listener.accept(new Outcome.Succeeded<>(loadedJob));
+            return;
+        }
+        loadListeners.add(listener);
+        if (!isLoading) {
+            isLoading = true;
+            JobInstaller installer = new JobInstaller(services, start, jarFile);
+            services.getLoop()
+                    .runBlocking(
+                            () ->
+                                    loadCancellation.runInterruptibly(
+                                            () -> Outcome.captureOutcome(installer::installJob)),
+                            this::finishLoading);
+        }
+    }
+
+    private void finishLoading(Outcome<LoadedJob> outcome) {
+        isLoading = false;
+        if (outcome instanceof Outcome.Succeeded<LoadedJob>(LoadedJob job)) {
+            loadedJob = job;
+        } else {
+            DataDirectory.deleteTree(jarFile);
+        }
+        List<Consumer<Outcome<LoadedJob>>> listeners = List.copyOf(loadListeners);
+        loadListeners.clear();
+        listeners.forEach(listener -> listener.accept(outcome));
+        // Any earlier, loading the S3 SDK would compete with the job's start for the CPU.
+        services.store().preloadClient(getDefinition().getJarUri());
+        closeIfUnused();
+    }
+
+    LocationTable getTable(int stageIndex) {
+        return tablesByStage.computeIfAbsent(
+                stageIndex,
+                _ ->
+                        new LocationTable(
+                                StageKey.newBuilder()
+                                        .setJobId(getDefinition().getJobId())
+                                        .setStageIndex(stageIndex)
+                                        .build()));
+    }
+
+    Collection<LocationTable> getTables() {
+        return List.copyOf(tablesByStage.values());
+    }
+
+    /** Returns a fetch that the caller must release. All tasks share a broadcast or a summary. */
+    InputFetch fetchInput(StageInput input, InputRange range) {
+        LocationTable table = getTable(input.getStageIndex());
+        if (input.getKind() != InputKind.INPUT_KIND_BROADCAST
+                && input.getKind() != InputKind.INPUT_KIND_SUMMARY) {
+            return InputFetch.startFetch(services.fetchContext(), table, range);
+        }
+        SharedInput key = new SharedInput(input.getStageIndex(), range);
+        InputFetch fetch = sharedFetches.get(key);
+        if (fetch == null || fetch.getFailure() != null) {
+            if (fetch != null) {
+                fetch.releaseFetch();
+            }
+            fetch = InputFetch.startFetch(services.fetchContext(), table, range);
+            sharedFetches.put(key, fetch);
+        }
+        return fetch.retainFetch();
+    }
+
+    void releaseInput(int stageIndex) {
+        for (SharedInput key : List.copyOf(sharedFetches.keySet())) {
+            if (key.stageIndex() == stageIndex) {
+                Objects.requireNonNull(sharedFetches.remove(key)).releaseFetch();
+            }
+        }
+        // A fetch that is still active must see the updates of a later full table.
+        if (!getTable(stageIndex).hasActiveFetches()) {
+            tablesByStage.remove(stageIndex);
+        }
+        if (loadedJob != null) {
+            loadedJob.releaseBroadcast(stageIndex);
+        }
+    }
+
+    void addAttempt() {
+        attemptCount++;
+    }
+
+    void removeAttempt() {
+        attemptCount--;
+        closeIfUnused();
+    }
+
+    /** Frees everything once the last attempt has stopped. The caller cancels the attempts. */
+    void endJob() {
+        isEnded = true;
+        sharedFetches.values().forEach(InputFetch::releaseFetch);
+        sharedFetches.clear();
+        loadCancellation.interruptThreads();
+        closeIfUnused();
+    }
+
+    private void closeIfUnused() {
+        if (!isEnded || isLoading || attemptCount > 0 || loadedJob == null) {
+            return;
+        }
+        LoadedJob job = loadedJob;
+        loadedJob = null;
+        services.getLoop()
+                .runBlocking(
+                        () -> {
+                            job.close();
+                            DataDirectory.deleteTree(jarFile);
+                        });
+    }
+}
