@@ -1,5 +1,6 @@
 package io.spotline.execution.partition;
 
+import io.spotline.execution.codec.ByteWriter;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -15,9 +16,6 @@ import java.lang.foreign.MemorySegment;
  * </pre>
  */
 public final class BlockFormat {
-    /** The limit on the encoded size of one record, including its key. */
-    public static final int MAX_RECORD_BYTES = 64 << 20;
-
     static final int VERSION = 1;
     static final int HEADER_BYTES = 16;
     static final int STORED_LENGTH_OFFSET = 4;
@@ -25,7 +23,7 @@ public final class BlockFormat {
     static final int BUCKET_OFFSET = 12;
     static final int COMPRESSION_OFFSET = 14;
     static final int VERSION_OFFSET = 15;
-    static final int MAX_PAYLOAD_BYTES = MAX_RECORD_BYTES + (1 << 20);
+    static final int MAX_PAYLOAD_BYTES = ByteWriter.MAX_RECORD_BYTES + (1 << 20);
 
     private BlockFormat() {}
 

@@ -1,0 +1,154 @@
+package io.spotline.execution.operator;
+
+import static io.spotline.execution.operator.Operator.requireRecord;
+
+import io.spotline.api.Emitter;
+import io.spotline.execution.codec.ByteReader;
+import io.spotline.execution.codec.ByteWriter;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Codecs;
+import java.util.Comparator;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed operator that can do part of its work before the shuffle: it maps records {@code T} to
+ * partial values {@code P}, folds those, and maps the remaining ones to results {@code R}.
+ */
+public final class Aggregation<K, T, P, R> {
+    final KeyDefinition<K, T> key;
+    final Supplier<Codec<P>> getPartialCodec;
+    // Null if the records are the partial values.
+    private final @Nullable Function<? super T, ? extends P> createPartial;
+    private final Fold<P, ?> fold;
+    // Null if the partial values are the results.
+    private final @Nullable BiFunction<? super K, ? super P, ? extends R> createResult;
+
+    private Aggregation(
+            KeyDefinition<K, T> key,
+            Supplier<Codec<P>> getPartialCodec,
+            @Nullable Function<? super T, ? extends P> createPartial,
+            Fold<P, ?> fold,
+            @Nullable BiFunction<? super K, ? super P, ? extends R> createResult) {
+        this.key = key;
+        this.getPartialCodec = getPartialCodec;
+        this.createPartial = createPartial;
+        this.fold = fold;
+        this.createResult = createResult;
+    }
+
+    public static <K, T, A, R> Aggregation<K, T, A, R> defineAggregate(
+            KeyDefinition<K, T> key,
+            Class<A> accumulatorType,
+            Function<? super T, ? extends A> createAccumulator,
+            BinaryOperator<A> merge,
+            BiFunction<? super K, ? super A, ? extends R> createResult) {
+        return new Aggregation<>(
+                key,
+                () -> Codecs.getCodec(accumulatorType),
+                createAccumulator,
+                new Fold.Merge<>(merge),
+                createResult);
+    }
+
+    public static <K, T> Aggregation<K, T, T, T> defineReduce(
+            KeyDefinition<K, T> key, BinaryOperator<T> merge) {
+        return defineRecordFold(key, new Fold.Merge<>(merge));
+    }
+
+    public static <K, T> Aggregation<K, T, T, T> defineTop(
+            KeyDefinition<K, T> key, int count, Comparator<? super T> order) {
+        return count == 1
+                ? defineReduce(key, (best, next) -> order.compare(next, best) < 0 ? next : best)
+                : defineRecordFold(key, new Fold.Top<>(count, order));
+    }
+
+    /** A partial count fits in a varint, because the combiner flushes after a bounded input. */
+    public static <K, T, R> Aggregation<K, T, Long, R> defineCount(
+            KeyDefinition<K, T> key, BiFunction<? super K, Long, ? extends R> createResult) {
+        Codec<Long> codec =
+                Codecs.composeCodec(
+                        (ByteWriter writer, Long count) -> writer.writeVarint(Math.toIntExact(count)),
+                        (ByteReader reader) -> (long) reader.readVarint());
+        return new Aggregation<>(key, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
+    }
+
+    /** The records are their own keys, so the partial values are empty. */
+    public static <T> Aggregation<T, T, Boolean, T> defineDistinct(KeyDefinition<T, T> key) {
+        Codec<Boolean> codec = Codecs.<Boolean>composeCodec((_, _) -> {}, _ -> true);
+        return new Aggregation<>(
+                key,
+                () -> codec,
+                _ -> true,
+                new Fold.Merge<>((first, _) -> first),
+                (record, _) -> record);
+    }
+
+    private static <K, T> Aggregation<K, T, T, T> defineRecordFold(
+            KeyDefinition<K, T> key, Fold<T, ?> fold) {
+        return new Aggregation<>(key, () -> Codecs.getCodec(key.recordType()), null, fold, null);
+    }
+
+    /** Returns the map side, which shuffles partial values; merge failures get {@code name}. */
+    public OutputFactory<T> createCombiner(String name) {
+        return context -> new CombiningOutput<>(context, name, this, fold);
+    }
+
+    /** Returns the reduce side, for the output of the combiner or else of a plain shuffle. */
+    public StageReader<R> createReader(boolean isCombined) {
+        return (context, output) -> {
+            if (isCombined) {
+                KeyedInput<K, P> input = new KeyedInput<>(context, 0, key, getPartialCodec.get());
+                foldInput(context, input, null, fold, output);
+            } else {
+                foldInput(context, KeyedInput.openInput(context, 0, key), createPartial, fold, output);
+            }
+        };
+    }
+
+    P createPartial(T record) {
+        return convertValue(createPartial, record);
+    }
+
+    @SuppressWarnings("unchecked") // Without a function, the two types are the same.
+    private static <V, P> P convertValue(@Nullable Function<? super V, ? extends P> function, V value) {
+        return function == null ? (P) value : requireRecord(function.apply(value));
+    }
+
+    @SuppressWarnings("unchecked") // Without createResult, P is R.
+    private <V, A> void foldInput(
+            OperatorContext context,
+            KeyedInput<K, V> input,
+            @Nullable Function<? super V, ? extends P> convert,
+            Fold<P, A> fold,
+            Operator<R> output) {
+        BiFunction<? super K, ? super P, ? extends R> finish = createResult;
+        Emitter<P> emitResult =
+                finish == null
+                        ? (Emitter<P>) output
+                        : partial -> output.emit(requireRecord(finish.apply(input.decodeKey(), partial)));
+        while (input.nextKey()) {
+            try {
+                foldGroup(input, convert, fold, emitResult);
+            } catch (Throwable cause) {
+                throw context.recordFailure(new KeyedReaders.WithKey(input.decodeKey()), cause);
+            }
+        }
+    }
+
+    private static <V, P, A> void foldGroup(
+            KeyedInput<?, V> input,
+            @Nullable Function<? super V, ? extends P> convert,
+            Fold<P, A> fold,
+            Emitter<P> output) {
+        input.nextValue();
+        A accumulator = fold.createAccumulator(convertValue(convert, input.decodeValue()));
+        while (input.nextValue()) {
+            accumulator = fold.addValue(accumulator, convertValue(convert, input.decodeValue()));
+        }
+        fold.emitValues(accumulator, output);
+    }
+}

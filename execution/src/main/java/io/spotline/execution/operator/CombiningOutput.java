@@ -1,0 +1,141 @@
+package io.spotline.execution.operator;
+
+import io.spotline.api.Emitter;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.shuffle.KeyTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Folds the values of each key in a table before the shuffle, and bypasses the table for a while
+ * when keys rarely repeat. Every limit here is a constant and every decision depends on the records
+ * alone, so floating-point results are the same under any memory budget. The whole table is flushed
+ * before a bypass, which keeps the values of a key in order.
+ */
+final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
+    private static final int MAX_KEY_COUNT = (1 << 15) - 1;
+    // The encoded size of the input between flushes, which bounds the size of the accumulators.
+    private static final int MAX_INPUT_BYTES = 16 << 20;
+    private static final int MAX_SIZE_SAMPLE_INTERVAL = 64;
+    private static final int SIZE_SAMPLE_BYTES = 64 << 10;
+    private static final int PROBE_RECORD_COUNT = 4096;
+    private static final int MIN_BYPASS_RECORD_COUNT = 1 << 17;
+    private static final int MAX_BYPASS_RECORD_COUNT = 1 << 22;
+
+    private final String aggregationName;
+    private final Aggregation<K, T, P, ?> aggregation;
+    private final Fold<P, A> fold;
+    private final KeyEncoder<K, T> keyEncoder;
+    private final EntryBuilder entry;
+    private final Codec<P> partialCodec;
+    private final Emitter<P> appendPartial = this::appendPartial;
+    private final KeyTable keys = new KeyTable();
+    private final List<A> accumulators = new ArrayList<>();
+    private int recordCount;
+    private long inputBytes;
+    private int recordsUntilSizeSample;
+    private int remainingBypassCount;
+    private int nextBypassCount = MIN_BYPASS_RECORD_COUNT;
+
+    CombiningOutput(
+            OperatorContext context,
+            String aggregationName,
+            Aggregation<K, T, P, ?> aggregation,
+            Fold<P, A> fold) {
+        super(context);
+        this.aggregationName = aggregationName;
+        this.aggregation = aggregation;
+        this.fold = fold;
+        this.keyEncoder = new KeyEncoder<>(aggregation.key);
+        this.entry = keyEncoder.getEntry();
+        this.partialCodec = aggregation.getPartialCodec.get();
+    }
+
+    @Override
+    public void emit(T record) {
+        try {
+            keyEncoder.encodeKeyOf(requireRecord(record));
+        } catch (Throwable cause) {
+            throw context.recordFailure(record, cause);
+        }
+        try {
+            P partial = aggregation.createPartial(record);
+            if (remainingBypassCount > 0) {
+                remainingBypassCount--;
+                appendPartial(partial);
+            } else {
+                combinePartial(partial);
+            }
+        } catch (Throwable cause) {
+            throw context.task().recordOperatorFailure(aggregationName, record, cause);
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        try {
+            flushTable();
+        } catch (Throwable cause) {
+            throw context.task().recordOperatorFailure(aggregationName, null, cause);
+        }
+        super.finishInput();
+    }
+
+    private void combinePartial(P partial) {
+        int index = keys.findKey(entry);
+        if (index >= 0) {
+            accumulators.set(index, fold.addValue(accumulators.get(index), partial));
+        } else {
+            keys.addKey(entry, index);
+            accumulators.add(fold.createAccumulator(partial));
+        }
+        recordCount++;
+        if (--recordsUntilSizeSample <= 0
+                || recordCount == PROBE_RECORD_COUNT
+                || accumulators.size() == MAX_KEY_COUNT) {
+            checkTable(partial);
+        }
+    }
+
+    private void checkTable(P partial) {
+        if (recordsUntilSizeSample <= 0) {
+            entry.finishEntry(partialCodec, partial);
+            int length = entry.getEntryLength();
+            recordsUntilSizeSample = Math.clamp(SIZE_SAMPLE_BYTES / length, 1, MAX_SIZE_SAMPLE_INTERVAL);
+            inputBytes += (long) length * recordsUntilSizeSample;
+            context.task().checkCancellation();
+        }
+        int keyCount = accumulators.size();
+        boolean isFull = keyCount == MAX_KEY_COUNT || inputBytes > MAX_INPUT_BYTES;
+        // With under 3% of repeats in the probe, even a full table would remove few records.
+        boolean isIneffective =
+                isFull
+                        ? 3 * keyCount > 2 * recordCount
+                        : recordCount == PROBE_RECORD_COUNT && keyCount > recordCount - recordCount / 32;
+        if (isIneffective) {
+            flushTable();
+            remainingBypassCount = nextBypassCount;
+            nextBypassCount = Math.min(2 * nextBypassCount, MAX_BYPASS_RECORD_COUNT);
+        } else if (isFull) {
+            flushTable();
+            nextBypassCount = MIN_BYPASS_RECORD_COUNT;
+        }
+    }
+
+    private void flushTable() {
+        for (int index = 0; index < accumulators.size(); index++) {
+            keys.loadKey(index, entry);
+            fold.emitValues(accumulators.get(index), appendPartial);
+        }
+        keys.clearKeys();
+        accumulators.clear();
+        recordCount = 0;
+        inputBytes = 0;
+    }
+
+    private void appendPartial(P partial) {
+        entry.finishEntry(partialCodec, partial);
+        appendByHash(entry);
+    }
+}

@@ -1,0 +1,15 @@
+package io.spotline.execution.operator;
+
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of an inner, left or anti join, for a shuffled or a broadcast right side.
+ *
+ * @param joinPair null if matches produce nothing
+ * @param mapUnmatched null if left records without a match produce nothing
+ */
+public record JoinDefinition<T, U, R>(
+        @Nullable BiFunction<? super T, ? super U, ? extends R> joinPair,
+        @Nullable Function<? super T, ? extends R> mapUnmatched) {}

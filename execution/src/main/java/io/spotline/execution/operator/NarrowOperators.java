@@ -1,0 +1,110 @@
+package io.spotline.execution.operator;
+
+import io.spotline.api.FlatMapFunction;
+import io.spotline.api.PartitionProcessor;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+
+/** The operators that need only the records of their own task. */
+public final class NarrowOperators {
+    private NarrowOperators() {}
+
+    public static <T, R> OperatorFactory<T, R> createMap(Function<? super T, ? extends R> function) {
+        return (context, output) ->
+                new Operator<>() {
+                    @Override
+                    public void emit(T record) {
+                        try {
+                            output.emit(requireRecord(function.apply(record)));
+                        } catch (Throwable cause) {
+                            throw context.recordFailure(record, cause);
+                        }
+                    }
+                };
+    }
+
+    public static <T> OperatorFactory<T, T> createFilter(Predicate<? super T> predicate) {
+        return (context, output) ->
+                new Operator<>() {
+                    @Override
+                    public void emit(T record) {
+                        try {
+                            if (predicate.test(record)) {
+                                output.emit(record);
+                            }
+                        } catch (Throwable cause) {
+                            throw context.recordFailure(record, cause);
+                        }
+                    }
+                };
+    }
+
+    public static <T, R> OperatorFactory<T, R> createFlatMap(FlatMapFunction<T, R> function) {
+        return (context, output) ->
+                new Operator<>() {
+                    @Override
+                    public void emit(T record) {
+                        try {
+                            function.apply(record, output);
+                        } catch (Throwable cause) {
+                            throw context.recordFailure(record, cause);
+                        }
+                    }
+                };
+    }
+
+    public static <T, R> OperatorFactory<T, R> createMapPartitions(
+            IntFunction<PartitionProcessor<T, R>> createProcessor) {
+        return (context, output) -> {
+            PartitionProcessor<T, R> processor =
+                    createProcessor.apply(context.task().getPartitionIndex());
+            return new Operator<>() {
+                @Override
+                public void emit(T record) {
+                    try {
+                        processor.process(record, output);
+                    } catch (Throwable cause) {
+                        throw context.recordFailure(record, cause);
+                    }
+                }
+
+                @Override
+                public void finishInput() {
+                    processor.finish(output);
+                }
+            };
+        };
+    }
+
+    /** The operator must directly follow the reader of input 0, whose summary is its side input. */
+    public static <T, R> OperatorFactory<T, R> createMapWithIndex(
+            int summaryId, BiFunction<Long, ? super T, ? extends R> function) {
+        return (context, output) -> {
+            int firstPartition = context.task().getTask().getInputs(0).getFirstPartition();
+            long firstIndex = Summaries.countRecordsBefore(context, summaryId, firstPartition);
+            return NarrowOperators.<T, R>createMap(
+                            new Function<T, R>() {
+                                private long nextIndex = firstIndex;
+
+                                @Override
+                                public R apply(T record) {
+                                    return function.apply(nextIndex++, record);
+                                }
+                            })
+                    .createOperator(context, output);
+        };
+    }
+
+    public static <T> OperatorFactory<T, T> createSample(double fraction, long seed) {
+        return (context, output) -> {
+            long taskSeed =
+                    new SplittableRandom(seed).nextLong() + context.task().getPartitionIndex();
+            SplittableRandom random = new SplittableRandom(taskSeed).split();
+            return NarrowOperators.<T>createFilter(_ -> random.nextDouble() < fraction)
+                    .createOperator(context, output);
+        };
+    }
+}

@@ -1,0 +1,16 @@
+package io.spotline.execution.operator;
+
+import io.spotline.api.Emitter;
+
+/** Receives the records of one task in order. */
+public abstract class Operator<T> implements Emitter<T> {
+    /** Runs after the last record, and before the same call on the next operator. */
+    public void finishInput() {}
+
+    static <R> R requireRecord(R record) {
+        if (record == null) {
+            throw new NullPointerException("A function produced null; records must not be null");
+        }
+        return record;
+    }
+}

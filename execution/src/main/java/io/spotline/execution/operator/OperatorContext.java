@@ -1,0 +1,24 @@
+package io.spotline.execution.operator;
+
+import io.spotline.execution.task.TaskAbortException;
+import io.spotline.execution.task.TaskContext;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of one task.
+ *
+ * @param sideInputIndex the stage input with the step's broadcast or summary data, if it has one
+ */
+public record OperatorContext(TaskContext task, String name, int sideInputIndex) {
+    /** See {@link TaskContext#recordOperatorFailure}. */
+    public TaskAbortException recordFailure(@Nullable Object record, Throwable cause) {
+        return task.recordOperatorFailure(name, record, cause);
+    }
+
+    /** Returns what {@code definition} derives from the side input, built once per worker. */
+    <T> T getSharedTable(Object definition, Supplier<T> buildTable) {
+        int stageIndex = task.getStage().getInputs(sideInputIndex).getStageIndex();
+        return task.getBroadcastCache().getTable(stageIndex, definition, buildTable);
+    }
+}

@@ -1,0 +1,78 @@
+package io.spotline.execution.operator;
+
+import io.spotline.execution.codec.ByteWriter;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.partition.PartitionWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** The output of a PARTITIONED stage: plain records, and the summaries that consumers need. */
+public final class PartitionOutput<T> extends Operator<T> {
+    private static final int FLUSH_BYTES = 60 << 10;
+    private static final int SUMMARY_BUCKET_INDEX = 1;
+
+    private final OperatorContext context;
+    private final Codec<T> codec;
+    private final List<Summaries.Collector<T>> collectors;
+    private final PartitionWriter file;
+    private final ByteWriter buffer = new ByteWriter();
+    private long recordCount;
+
+    public PartitionOutput(
+            OperatorContext context, Class<T> type, List<Summaries.Definition<T>> summaries) {
+        this.context = context;
+        this.codec = Codecs.getCodec(type);
+        this.collectors =
+                summaries.stream()
+                        .map(summary -> new Summaries.Collector<>(context.task(), summary))
+                        .toList();
+        try {
+            this.file = context.task().openPartitionWriter();
+        } catch (IOException exception) {
+            throw context.task().recordIoFailure(exception);
+        }
+    }
+
+    @Override
+    public void emit(T record) {
+        try {
+            int startPosition = buffer.getPosition();
+            codec.encode(buffer, requireRecord(record));
+            if (buffer.getPosition() >= FLUSH_BYTES) {
+                ByteWriter.checkRecordSize(buffer.getPosition() - startPosition);
+                flushBuffer(0);
+            }
+        } catch (Throwable cause) {
+            throw context.recordFailure(record, cause);
+        }
+        for (int index = 0; index < collectors.size(); index++) {
+            collectors.get(index).offerRecord(recordCount, record);
+        }
+        recordCount++;
+    }
+
+    @Override
+    public void finishInput() {
+        flushBuffer(0);
+        for (Summaries.Collector<T> collector : collectors) {
+            collector.writeSummary(recordCount, buffer);
+            flushBuffer(SUMMARY_BUCKET_INDEX);
+        }
+        try {
+            context.task().setResult(file.finishFile(recordCount));
+        } catch (IOException exception) {
+            throw context.task().recordIoFailure(exception);
+        }
+    }
+
+    private void flushBuffer(int bucketIndex) {
+        context.task().checkCancellation();
+        try {
+            file.appendRecords(bucketIndex, buffer.getBuffer(), 0, buffer.getPosition());
+        } catch (IOException exception) {
+            throw context.task().recordIoFailure(exception);
+        }
+        buffer.setPosition(0);
+    }
+}

@@ -1,0 +1,54 @@
+package io.spotline.execution.operator;
+
+import io.spotline.execution.sink.LineFormat;
+import io.spotline.execution.sink.PartFileWriter;
+import io.spotline.execution.task.TaskContext;
+import java.io.IOException;
+
+/** The output of a SINK stage. */
+public final class SinkOutput<T> extends Operator<T> {
+    private static final int CANCELLATION_POLL_INTERVAL = 4096;
+
+    private final OperatorContext context;
+    private final PartFileWriter<T> file;
+    private long recordCount;
+
+    public SinkOutput(OperatorContext context, LineFormat<T> format) {
+        this.context = context;
+        TaskContext task = context.task();
+        try {
+            file = task.registerResource(new PartFileWriter<>(task.getEnvironment().getOutputFile(), format));
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+    }
+
+    @Override
+    public void emit(T record) {
+        try {
+            file.writeRecord(requireRecord(record));
+        } catch (IOException exception) {
+            throw context.task().recordIoFailure(exception);
+        } catch (Throwable cause) {
+            throw context.recordFailure(record, cause);
+        }
+        if (++recordCount % CANCELLATION_POLL_INTERVAL == 0) {
+            context.task().checkCancellation();
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        try {
+            PartFileWriter.Summary summary = file.finishFile();
+            context.task()
+                    .getResult()
+                    .setDigest(summary.digest())
+                    .setRecordCount(summary.recordCount())
+                    .setRawBytes(summary.length())
+                    .setStoredBytes(summary.length());
+        } catch (IOException exception) {
+            throw context.task().recordIoFailure(exception);
+        }
+    }
+}

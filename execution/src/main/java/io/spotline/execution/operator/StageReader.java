@@ -1,0 +1,7 @@
+package io.spotline.execution.operator;
+
+/** Produces the records of a task from its source or its inputs. */
+@FunctionalInterface
+public interface StageReader<T> {
+    void readRecords(OperatorContext context, Operator<T> output);
+}

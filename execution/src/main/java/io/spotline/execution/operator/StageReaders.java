@@ -1,0 +1,120 @@
+package io.spotline.execution.operator;
+
+import io.spotline.api.Emitter;
+import io.spotline.api.FlatMapFunction;
+import io.spotline.api.InputFormat;
+import io.spotline.execution.codec.ByteReader;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.task.SegmentReader;
+import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputSplit;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The readers that pass on records in stored order. */
+public final class StageReaders {
+    private StageReaders() {}
+
+    public static <T> StageReader<T> createFileReader(InputFormat<T> format) {
+        return (context, output) -> readSplits(context.task(), format, _ -> output);
+    }
+
+    public static <T, R> StageReader<R> createFileReader(
+            InputFormat<T> format, Function<String, FlatMapFunction<T, R>> createFunction) {
+        return (context, output) ->
+                readSplits(
+                        context.task(),
+                        format,
+                        fileName ->
+                                NarrowOperators.createFlatMap(createFunction.apply(fileName))
+                                        .createOperator(context, output));
+    }
+
+    public static StageReader<Long> createRangeReader(long count) {
+        return (context, output) -> {
+            int taskCount = context.task().getTask().getLayout().getTaskCount();
+            int taskIndex = context.task().getPartitionIndex();
+            long first = count / taskCount * taskIndex + Math.min(taskIndex, count % taskCount);
+            long end = first + count / taskCount + (taskIndex < count % taskCount ? 1 : 0);
+            for (long number = first; number < end; number++) {
+                if ((number - first) % 1024 == 0) {
+                    context.task().checkCancellation();
+                }
+                output.emit(number);
+            }
+        };
+    }
+
+    /** Reads the plain records of all NARROW and SHUFFLE inputs. */
+    public static <T> StageReader<T> createRecordReader(Class<T> type) {
+        return (context, output) -> {
+            TaskContext task = context.task();
+            for (int index = 0; index < task.getStage().getInputsCount(); index++) {
+                InputKind kind = task.getStage().getInputs(index).getKind();
+                if (kind == InputKind.INPUT_KIND_NARROW || kind == InputKind.INPUT_KIND_SHUFFLE) {
+                    readInput(task, index, Codecs.getCodec(type), null, output);
+                }
+            }
+        };
+    }
+
+    /** Reads the values of the shuffle at input 0, and sorts only if their order requires it. */
+    public static <K, T> StageReader<T> createValueReader(KeyDefinition<K, T> key) {
+        EntryLayout layout = key.getLayout();
+        if (layout.hasOrder() || !layout.isHashed()) {
+            return KeyedReaders.createSortedReader(key);
+        }
+        return (context, output) ->
+                readInput(context.task(), 0, Codecs.getCodec(key.recordType()), layout, output);
+    }
+
+    /** Decodes plain records or, if there is a {@code layout}, the values of entries. */
+    static <T> void readInput(
+            TaskContext task,
+            int inputIndex,
+            Codec<T> codec,
+            @Nullable EntryLayout layout,
+            Operator<T> output) {
+        byte[] block = new byte[0];
+        for (SegmentReader segment : task.openInput(inputIndex)) {
+            while (segment.hasBlock()) {
+                int length = segment.getRawLength();
+                block = segment.readBlock(block);
+                decodeBlock(block, length, codec, layout, output);
+            }
+        }
+    }
+
+    private static <T> void decodeBlock(
+            byte[] block,
+            int length,
+            Codec<T> codec,
+            @Nullable EntryLayout layout,
+            Operator<T> output) {
+        ByteReader reader = new ByteReader();
+        for (int offset = 0; offset < length; offset = reader.getPosition()) {
+            reader.setSource(block, layout == null ? offset : layout.findValue(block, offset));
+            output.emit(codec.decode(reader));
+        }
+    }
+
+    private static <T> void readSplits(
+            TaskContext task, InputFormat<T> format, Function<String, Emitter<T>> createOutput) {
+        for (InputSplit split : task.getTask().getSplitsList()) {
+            task.checkCancellation();
+            task.setSourceUri(split.getUri());
+            Emitter<T> output = createOutput.apply(SourceReader.getFileName(split));
+            try {
+                SourceReader.readSplit(split, format, task.getEnvironment(), output);
+            } catch (IOException exception) {
+                task.checkCancellation();
+                throw task.recordIoFailure(exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.spotline.execution.plan;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.execution.codec.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The nodes of a job in the order of their definition, which is a topological order. */
+final class Graph {
+    private static final int MAX_NODE_COUNT = 1_000_000;
+    private static final Pattern OUTPUT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+    private static final Set<Class<?>> API_IMPLEMENTATIONS =
+            Set.of(Graph.class, GraphPipeline.class, GraphDataset.class, GraphKeyedDataset.class);
+    private static final StackWalker STACK_WALKER =
+            StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
+    private final Set<String> outputNames = new HashSet<>();
+    private boolean isClosed;
+
+    /**
+     * Adds a node, named after {@code kind} and the caller's source line.
+     *
+     * @param parameters values for the fingerprint; those that are classes must be supported types
+     */
+    Node addNode(
+            String kind,
+            Operation operation,
+            Class<?> recordType,
+            List<Node> parents,
+            Object... parameters) {
+        checkOpen();
+        if (nodes.size() == MAX_NODE_COUNT) {
+            throw new IllegalArgumentException(
+                    "The job exceeds the limit of " + MAX_NODE_COUNT + " operators");
+        }
+        StringBuilder signature = new StringBuilder(kind).append(' ').append(describeType(recordType));
+        for (Object parameter : parameters) {
+            signature.append(' ').append(parameter instanceof Class<?> type ? describeType(type) : parameter);
+        }
+        String name = kind + " at " + findCallSite();
+        Node node = new Node(nodes.size(), operation, recordType, parents, signature.toString(), name);
+        nodes.add(node);
+        return node;
+    }
+
+    <R> GraphDataset<R> addDataset(
+            String kind,
+            Operation operation,
+            Class<R> recordType,
+            List<Node> parents,
+            Object... parameters) {
+        Class<R> type = wrapType(recordType);
+        return new GraphDataset<>(this, addNode(kind, operation, type, parents, parameters), type);
+    }
+
+    /** Names are unique regardless of case, because some file systems ignore it. */
+    void reserveOutputName(String outputName) {
+        if (!OUTPUT_NAME.matcher(outputName).matches()) {
+            throw new IllegalArgumentException(
+                    "outputName=\"%s\" must match %s".formatted(outputName, OUTPUT_NAME));
+        }
+        if (!outputNames.add(outputName.toLowerCase(Locale.ROOT))) {
+            throw new IllegalArgumentException(
+                    "outputName=\"%s\" is used by another output".formatted(outputName));
+        }
+    }
+
+    void checkOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("Operators can be added only while Job.define runs");
+        }
+    }
+
+    /** Ends the definition and returns the nodes. */
+    List<Node> closeGraph() {
+        isClosed = true;
+        if (outputNames.isEmpty()) {
+            throw new IllegalArgumentException("The job has no output; call writeText or writeTsv");
+        }
+        return nodes;
+    }
+
+    String computeFingerprint() {
+        HashStream128 hash = Hashing.xxh3_128().hashStream();
+        for (Node node : nodes) {
+            hash.putString(node.signature).putInt(node.parents.size());
+            node.parents.forEach(parent -> hash.putInt(parent.nodeIndex));
+        }
+        HashValue128 value = hash.get();
+        return HexFormat.of().formatHex(value.toByteArray());
+    }
+
+    /** Replaces a primitive class such as {@code int.class}, which is also a {@code Class<T>}. */
+    @SuppressWarnings("unchecked")
+    static <T> Class<T> wrapType(Class<T> type) {
+        return (Class<T>) methodType(type).wrap().returnType();
+    }
+
+    private String describeType(Class<?> type) {
+        return typeDescriptions.computeIfAbsent(type, _ -> DataType.analyzeType(type).describeType());
+    }
+
+    private static String findCallSite() {
+        return STACK_WALKER.walk(
+                frames ->
+                        frames.filter(frame -> !API_IMPLEMENTATIONS.contains(frame.getDeclaringClass()))
+                                .findFirst()
+                                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                                .orElseThrow());
+    }
+}

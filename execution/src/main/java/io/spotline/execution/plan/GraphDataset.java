@@ -1,0 +1,191 @@
+package io.spotline.execution.plan;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.FlatMapFunction;
+import io.spotline.api.KeyedDataset;
+import io.spotline.api.LookupFunction;
+import io.spotline.api.PartitionProcessor;
+import io.spotline.execution.operator.Aggregation;
+import io.spotline.execution.operator.BroadcastOperators;
+import io.spotline.execution.operator.KeyDefinition;
+import io.spotline.execution.operator.NarrowOperators;
+import io.spotline.execution.operator.OperatorFactory;
+import io.spotline.execution.operator.OutputFactory;
+import io.spotline.execution.operator.SinkOutput;
+import io.spotline.execution.sink.LineFormat;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** A dataset as a node of a {@link Graph}. */
+final class GraphDataset<T> implements Dataset<T> {
+    private static final int MAX_NAME_LENGTH = 200;
+
+    final Graph graph;
+    final Node node;
+    final Class<T> type;
+
+    GraphDataset(Graph graph, Node node, Class<T> type) {
+        this.graph = graph;
+        this.node = node;
+        this.type = type;
+    }
+
+    @Override
+    public Dataset<T> named(String name) {
+        graph.checkOpen();
+        if (name.isBlank()
+                || name.length() > MAX_NAME_LENGTH
+                || name.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException(
+                    "name=\"%s\" must have 1 to %d printable characters"
+                            .formatted(name, MAX_NAME_LENGTH));
+        }
+        node.name = name;
+        node.isNamedByUser = true;
+        return this;
+    }
+
+    @Override
+    public <R> Dataset<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
+        return addNarrow("map", resultType, NarrowOperators.<T, R>createMap(function));
+    }
+
+    @Override
+    public Dataset<T> filter(Predicate<? super T> predicate) {
+        return addNarrow("filter", type, NarrowOperators.<T>createFilter(predicate));
+    }
+
+    @Override
+    public <R> Dataset<R> flatMap(Class<R> resultType, FlatMapFunction<T, R> function) {
+        return addNarrow("flatMap", resultType, NarrowOperators.createFlatMap(function));
+    }
+
+    @Override
+    public <R> Dataset<R> mapPartitions(
+            Class<R> resultType, IntFunction<PartitionProcessor<T, R>> createProcessor) {
+        return addNarrow("mapPartitions", resultType, NarrowOperators.createMapPartitions(createProcessor));
+    }
+
+    @Override
+    public <R> Dataset<R> mapWithIndex(
+            Class<R> resultType, BiFunction<Long, ? super T, ? extends R> function) {
+        Operation index =
+                new Operation.Index(
+                        summaryId -> NarrowOperators.<T, R>createMapWithIndex(summaryId, function));
+        return graph.addDataset("mapWithIndex", index, resultType, List.of(node));
+    }
+
+    @Override
+    public <K, V, R> Dataset<R> flatMapWithLookup(
+            KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function) {
+        GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
+        return addBroadcast(
+                "flatMapWithLookup",
+                keyedTable,
+                resultType,
+                BroadcastOperators.createLookup(keyedTable.key, function));
+    }
+
+    @Override
+    public Dataset<T> sample(double fraction, long seed) {
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new IllegalArgumentException("fraction=" + fraction + " is not between 0 and 1");
+        }
+        return addNarrow("sample", type, NarrowOperators.<T>createSample(fraction, seed), fraction, seed);
+    }
+
+    @Override
+    public <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
+        return addShuffle("keyBy", KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true));
+    }
+
+    @Override
+    public KeyedDataset<Long, T> keyByLong(ToLongFunction<? super T> getKey) {
+        return addShuffle("keyBy", KeyDefinition.defineLongKey(type, getKey, true));
+    }
+
+    @Override
+    public Dataset<T> distinct() {
+        KeyDefinition<T, T> key = KeyDefinition.defineKey(type, type, record -> record, true);
+        return addShuffle("keyBy", key).addAggregate("distinct", type, Aggregation.defineDistinct(key));
+    }
+
+    @Override
+    public Dataset<T> union(Dataset<T> other) {
+        if (!(other instanceof GraphDataset<T> dataset) || dataset.graph != graph) {
+            throw new IllegalArgumentException("other is not a dataset of this pipeline");
+        }
+        if (dataset.type != type) {
+            throw new IllegalArgumentException(
+                    "union requires one record type, but has %s and %s"
+                            .formatted(type.getName(), dataset.type.getName()));
+        }
+        return graph.addDataset("union", new Operation.Union(), type, List.of(node, dataset.node));
+    }
+
+    @Override
+    public Dataset<T> repartition() {
+        return graph.addDataset("repartition", new Operation.Repartition(), type, List.of(node));
+    }
+
+    @Override
+    public <K> Dataset<T> sortBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
+        return addSort(KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, false));
+    }
+
+    @Override
+    public Dataset<T> sortByLong(ToLongFunction<? super T> getKey) {
+        return addSort(KeyDefinition.defineLongKey(type, getKey, false));
+    }
+
+    @Override
+    public void writeText(String outputName, Function<? super T, String> formatLine) {
+        addSink("writeText", outputName, ".txt", LineFormat.createTextFormat(formatLine));
+    }
+
+    @Override
+    public void writeTsv(String outputName) {
+        addSink("writeTsv", outputName, ".tsv", LineFormat.createTsvFormat(type));
+    }
+
+    <K> GraphKeyedDataset<K, T> addShuffle(String kind, KeyDefinition<K, T> key) {
+        KeyDefinition.ValueOrder<?, T> order = key.valueOrder();
+        Object orderType = order == null ? "unordered" : order.type();
+        Node shuffle =
+                graph.addNode(kind, new Operation.Shuffle(key), type, List.of(node), key.keyType(), orderType);
+        return new GraphKeyedDataset<>(this, shuffle, key, false);
+    }
+
+    <R> Dataset<R> addBroadcast(
+            String kind,
+            GraphKeyedDataset<?, ?> table,
+            Class<R> resultType,
+            OperatorFactory<T, R> factory) {
+        return graph.addDataset(
+                kind,
+                new Operation.Narrow(factory),
+                resultType,
+                List.of(node, table.dataset.node),
+                table.shuffle.nodeIndex);
+    }
+
+    private <R> Dataset<R> addNarrow(
+            String kind, Class<R> resultType, OperatorFactory<T, R> factory, Object... parameters) {
+        return graph.addDataset(kind, new Operation.Narrow(factory), resultType, List.of(node), parameters);
+    }
+
+    private Dataset<T> addSort(KeyDefinition<?, T> key) {
+        return graph.addDataset("sortBy", new Operation.Sort(key), type, List.of(node), key.keyType());
+    }
+
+    private void addSink(String kind, String outputName, String fileSuffix, LineFormat<T> format) {
+        graph.reserveOutputName(outputName);
+        OutputFactory<T> factory = context -> new SinkOutput<>(context, format);
+        Operation write = new Operation.Write(outputName, fileSuffix, factory);
+        graph.addNode(kind, write, type, List.of(node), outputName);
+    }
+}

@@ -1,0 +1,158 @@
+package io.spotline.execution.plan;
+
+import io.spotline.api.CoGroupFunction;
+import io.spotline.api.Dataset;
+import io.spotline.api.GroupFunction;
+import io.spotline.api.KeyedDataset;
+import io.spotline.api.LeftJoinFunction;
+import io.spotline.execution.operator.Aggregation;
+import io.spotline.execution.operator.BroadcastOperators;
+import io.spotline.execution.operator.JoinDefinition;
+import io.spotline.execution.operator.KeyDefinition;
+import io.spotline.execution.operator.KeyedReaders;
+import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.operator.StageReaders;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+
+/** A keyed dataset as a shuffle node, which is planned only if an operator reads it. */
+final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
+    final GraphDataset<T> dataset;
+    final Node shuffle;
+    final KeyDefinition<K, T> key;
+    private final Graph graph;
+    private final boolean isBroadcast;
+
+    GraphKeyedDataset(
+            GraphDataset<T> dataset, Node shuffle, KeyDefinition<K, T> key, boolean isBroadcast) {
+        this.dataset = dataset;
+        this.shuffle = shuffle;
+        this.key = key;
+        this.graph = dataset.graph;
+        this.isBroadcast = isBroadcast;
+    }
+
+    static <K, T> GraphKeyedDataset<K, T> requireInGraph(Graph graph, KeyedDataset<K, T> other) {
+        if (other instanceof GraphKeyedDataset<K, T> keyed && keyed.graph == graph) {
+            return keyed;
+        }
+        throw new IllegalArgumentException("The keyed dataset does not belong to this pipeline");
+    }
+
+    @Override
+    public KeyedDataset<K, T> broadcast() {
+        return new GraphKeyedDataset<>(dataset, shuffle, key, true);
+    }
+
+    @Override
+    public <O> KeyedDataset<K, T> orderValuesBy(
+            Class<O> orderType, Function<? super T, ? extends O> getOrder) {
+        KeyDefinition.ValueOrder<O, T> order =
+                new KeyDefinition.ValueOrder<>(Graph.wrapType(orderType), getOrder);
+        KeyedDataset<K, T> ordered = dataset.addShuffle("orderValuesBy", key.withValueOrder(order));
+        return isBroadcast ? ordered.broadcast() : ordered;
+    }
+
+    @Override
+    public Dataset<T> getValues() {
+        Operation values = new Operation.Values(StageReaders.createValueReader(key));
+        return graph.addDataset("getValues", values, dataset.type, List.of(shuffle));
+    }
+
+    @Override
+    public <U, R> Dataset<R> join(
+            KeyedDataset<K, U> other,
+            Class<R> resultType,
+            BiFunction<? super T, ? super U, ? extends R> function) {
+        return addJoin("join", other, resultType, new JoinDefinition<T, U, R>(function, null));
+    }
+
+    @Override
+    public <U, R> Dataset<R> leftJoin(
+            KeyedDataset<K, U> other, Class<R> resultType, LeftJoinFunction<T, U, R> function) {
+        JoinDefinition<T, U, R> join =
+                new JoinDefinition<>(function::apply, record -> function.apply(record, null));
+        return addJoin("leftJoin", other, resultType, join);
+    }
+
+    @Override
+    public <U> Dataset<T> antiJoin(KeyedDataset<K, U> other) {
+        return addJoin("antiJoin", other, dataset.type, new JoinDefinition<T, U, T>(null, record -> record));
+    }
+
+    @Override
+    public <U, R> Dataset<R> coGroup(
+            KeyedDataset<K, U> other, Class<R> resultType, CoGroupFunction<K, T, U, R> function) {
+        GraphKeyedDataset<K, U> right = requireSameKeyType(other);
+        StageReader<R> reader = KeyedReaders.createCoGroupReader(key, right.key, function);
+        return graph.addDataset(
+                "coGroup", new Operation.Keyed(reader), resultType, List.of(shuffle, right.shuffle));
+    }
+
+    @Override
+    public <R> Dataset<R> groupByKey(Class<R> resultType, GroupFunction<K, T, R> function) {
+        Operation group = new Operation.Keyed(KeyedReaders.createGroupReader(key, function));
+        return graph.addDataset("groupByKey", group, resultType, List.of(shuffle));
+    }
+
+    @Override
+    public Dataset<T> topByKey(int count, Comparator<? super T> order) {
+        if (count < 1) {
+            throw new IllegalArgumentException("count=" + count + " is not positive");
+        }
+        return addAggregate("topByKey", dataset.type, Aggregation.defineTop(key, count, order), count);
+    }
+
+    @Override
+    public Dataset<T> reduceByKey(BinaryOperator<T> merge) {
+        return addAggregate("reduceByKey", dataset.type, Aggregation.defineReduce(key, merge));
+    }
+
+    @Override
+    public <A, R> Dataset<R> aggregateByKey(
+            Class<A> accumulatorType,
+            Function<? super T, ? extends A> createAccumulator,
+            BinaryOperator<A> merge,
+            Class<R> resultType,
+            BiFunction<? super K, ? super A, ? extends R> createResult) {
+        Aggregation<K, T, A, R> aggregation =
+                Aggregation.defineAggregate(key, accumulatorType, createAccumulator, merge, createResult);
+        return addAggregate("aggregateByKey", resultType, aggregation, accumulatorType);
+    }
+
+    @Override
+    public <R> Dataset<R> countByKey(
+            Class<R> resultType, BiFunction<? super K, Long, ? extends R> createResult) {
+        return addAggregate("countByKey", resultType, Aggregation.<K, T, R>defineCount(key, createResult));
+    }
+
+    <R> Dataset<R> addAggregate(
+            String kind, Class<R> resultType, Aggregation<K, T, ?, R> aggregation, Object... parameters) {
+        return graph.addDataset(
+                kind, new Operation.Aggregate(aggregation), resultType, List.of(shuffle), parameters);
+    }
+
+    private <U, R> Dataset<R> addJoin(
+            String kind, KeyedDataset<K, U> other, Class<R> resultType, JoinDefinition<T, U, R> join) {
+        GraphKeyedDataset<K, U> right = requireSameKeyType(other);
+        if (right.isBroadcast) {
+            return dataset.addBroadcast(
+                    kind, right, resultType, BroadcastOperators.createJoin(key, right.key, join));
+        }
+        Operation keyed = new Operation.Keyed(KeyedReaders.createJoinReader(key, right.key, join));
+        return graph.addDataset(kind, keyed, resultType, List.of(shuffle, right.shuffle));
+    }
+
+    private <U> GraphKeyedDataset<K, U> requireSameKeyType(KeyedDataset<K, U> other) {
+        GraphKeyedDataset<K, U> right = requireInGraph(graph, other);
+        if (right.key.keyType() != key.keyType()) {
+            throw new IllegalArgumentException(
+                    "Both sides require one key type, but have %s and %s"
+                            .formatted(key.keyType().getName(), right.key.keyType().getName()));
+        }
+        return right;
+    }
+}

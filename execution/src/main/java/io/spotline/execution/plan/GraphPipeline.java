@@ -1,0 +1,88 @@
+package io.spotline.execution.plan;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.FlatMapFunction;
+import io.spotline.api.InputFormat;
+import io.spotline.api.Pipeline;
+import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.source.TextFormat;
+import io.spotline.execution.source.TsvFormat;
+import io.spotline.protocol.message.Source;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Adds sources to a {@link Graph}. */
+final class GraphPipeline implements Pipeline {
+    private final Graph graph;
+    private final Map<String, String> arguments;
+
+    GraphPipeline(Graph graph, Map<String, String> arguments) {
+        this.graph = graph;
+        this.arguments = Map.copyOf(arguments);
+    }
+
+    @Override
+    public String getArgument(String name) {
+        String value = arguments.get(name);
+        if (value == null) {
+            throw new IllegalArgumentException(
+                    "The job requires the argument \"%s\"; the given arguments are %s"
+                            .formatted(name, new TreeSet<>(arguments.keySet())));
+        }
+        return value;
+    }
+
+    @Override
+    public String getArgument(String name, String defaultValue) {
+        return arguments.getOrDefault(name, defaultValue);
+    }
+
+    @Override
+    public Dataset<String> readText(String glob) {
+        return read(glob, new TextFormat());
+    }
+
+    @Override
+    public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
+        return read(glob, new TsvFormat<>(type));
+    }
+
+    @Override
+    public <T> Dataset<T> read(String glob, InputFormat<T> format) {
+        return addFileSource(glob, format, format.getRecordType(), StageReaders.createFileReader(format));
+    }
+
+    @Override
+    public <T, R> Dataset<R> read(
+            String glob,
+            InputFormat<T> format,
+            Class<R> resultType,
+            Function<String, FlatMapFunction<T, R>> createFunction) {
+        return addFileSource(
+                glob, format, resultType, StageReaders.createFileReader(format, createFunction));
+    }
+
+    @Override
+    public Dataset<Long> range(long count) {
+        if (count < 0) {
+            throw new IllegalArgumentException("count=" + count + " is negative");
+        }
+        Source source = Source.newBuilder().setRangeCount(count).build();
+        Operation read = new Operation.Read(source, StageReaders.createRangeReader(count));
+        return graph.addDataset("range", read, Long.class, List.of(), count);
+    }
+
+    private <R> Dataset<R> addFileSource(
+            String glob, InputFormat<?> format, Class<R> resultType, StageReader<R> reader) {
+        if (glob.isBlank()) {
+            throw new IllegalArgumentException("glob is empty");
+        }
+        boolean isSplittable = format.isSplittable();
+        Source source = Source.newBuilder().setGlob(glob).setSplittable(isSplittable).build();
+        return graph.addDataset(
+                "read", new Operation.Read(source, reader), resultType, List.of(), glob, isSplittable);
+    }
+}

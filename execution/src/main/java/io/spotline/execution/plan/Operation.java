@@ -1,0 +1,39 @@
+package io.spotline.execution.plan;
+
+import io.spotline.execution.operator.Aggregation;
+import io.spotline.execution.operator.KeyDefinition;
+import io.spotline.execution.operator.OperatorFactory;
+import io.spotline.execution.operator.OutputFactory;
+import io.spotline.execution.operator.StageReader;
+import io.spotline.protocol.message.Source;
+import java.util.function.IntFunction;
+
+/** What a node does, as far as the planner must know. Parents are datasets unless stated. */
+sealed interface Operation {
+    record Read(Source source, StageReader<?> reader) implements Operation {}
+
+    /** A second parent is the dataset that the operator loads as a broadcast table. */
+    record Narrow(OperatorFactory<?, ?> factory) implements Operation {}
+
+    /** A narrow operator that needs its parent's record counts, under the given summary id. */
+    record Index(IntFunction<OperatorFactory<?, ?>> createFactory) implements Operation {}
+
+    record Union() implements Operation {}
+
+    record Repartition() implements Operation {}
+
+    record Sort(KeyDefinition<?, ?> key) implements Operation {}
+
+    /** A hash shuffle. It is not a dataset, and is the parent of the next three operations. */
+    record Shuffle(KeyDefinition<?, ?> key) implements Operation {}
+
+    /** Needs no user function, so each consumer reads the shuffle instead of a stored copy. */
+    record Values(StageReader<?> reader) implements Operation {}
+
+    record Keyed(StageReader<?> reader) implements Operation {}
+
+    record Aggregate(Aggregation<?, ?, ?, ?> aggregation) implements Operation {}
+
+    record Write(String outputName, String fileSuffix, OutputFactory<?> factory)
+            implements Operation {}
+}

@@ -1,0 +1,73 @@
+package io.spotline.execution.plan;
+
+import io.spotline.execution.operator.OperatorFactory;
+import io.spotline.execution.operator.OutputFactory;
+import io.spotline.execution.operator.StageReader;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A stage that has a reader and some operators, but no output yet. */
+final class StageBuilder {
+    static final int NO_SIDE_INPUT = -1;
+
+    final Stage.Builder stage = Stage.newBuilder();
+    private final PlannedStage.Step<StageReader<?>> reader;
+    private final List<PlannedStage.Step<OperatorFactory<?, ?>>> operators = new ArrayList<>();
+    private String lastName;
+    private @Nullable String lastUserName;
+
+    /** The reader's side input, if it uses one, is input 0. */
+    StageBuilder(Node node, StageReader<?> reader) {
+        this.reader = new PlannedStage.Step<>(node.name, 0, reader);
+        this.lastName = node.name;
+        addName(node);
+    }
+
+    int getOperatorCount() {
+        return operators.size();
+    }
+
+    /** Returns the index of the input. Steps share a broadcast input. */
+    int addInput(int stageIndex, InputKind kind) {
+        StageInput input = StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
+        if (kind == InputKind.INPUT_KIND_BROADCAST && stage.getInputsList().contains(input)) {
+            return stage.getInputsList().indexOf(input);
+        }
+        return stage.addInputs(input).getInputsCount() - 1;
+    }
+
+    void addOperator(Node node, OperatorFactory<?, ?> factory, int sideInputIndex) {
+        operators.add(new PlannedStage.Step<>(node.name, sideInputIndex, factory));
+        addName(node);
+    }
+
+    /** Returns the name that the job gave to its last named operator here, or else the last name. */
+    String getName() {
+        return lastUserName != null ? lastUserName : lastName;
+    }
+
+    PlannedStage buildStage(
+            String name, OutputKind kind, Node outputNode, OutputFactory<?> output, int sideInputIndex) {
+        if (!outputNode.name.equals(lastName)) {
+            stage.addOperatorNames(outputNode.name);
+        }
+        return new PlannedStage(
+                stage.setName(name).setOutputKind(kind).build(),
+                reader,
+                List.copyOf(operators),
+                new PlannedStage.Step<>(outputNode.name, sideInputIndex, output));
+    }
+
+    private void addName(Node node) {
+        stage.addOperatorNames(node.name);
+        lastName = node.name;
+        if (node.isNamedByUser) {
+            lastUserName = node.name;
+        }
+    }
+}

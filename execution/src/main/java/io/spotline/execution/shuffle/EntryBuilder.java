@@ -1,0 +1,163 @@
+package io.spotline.execution.shuffle;
+
+import io.spotline.execution.codec.ByteWriter;
+import io.spotline.execution.codec.Bytes;
+import io.spotline.execution.codec.Encoder;
+import java.util.Arrays;
+
+/**
+ * Builds one entry at a time in the format of {@link EntryLayout}: set a key, append the order if
+ * the layout has one, then finish the entry with a value. The parts whose size depends on what
+ * follows them are written backward from {@code CONTENT_OFFSET}.
+ */
+public final class EntryBuilder {
+    static final int CONTENT_OFFSET = 16;
+    private static final int MAX_KEY_SLOT = 3;
+
+    private final EntryLayout layout;
+    private final ByteWriter writer = new ByteWriter();
+    private long keyWord;
+    private int keyLength;
+    private int valueOffset;
+    private int entryOffset;
+
+    public EntryBuilder(EntryLayout layout) {
+        this.layout = layout;
+    }
+
+    public void setLongKey(long key) {
+        keyWord = key;
+        valueOffset = CONTENT_OFFSET;
+    }
+
+    public <K> void setEncodedKey(Encoder<K> encoder, K key) {
+        writer.setPosition(CONTENT_OFFSET);
+        encoder.encode(writer, key);
+        valueOffset = writer.getPosition();
+        keyLength = valueOffset - CONTENT_OFFSET;
+        keyWord = layout.computePrefix(writer.getBuffer(), CONTENT_OFFSET, keyLength);
+    }
+
+    /** Sets a key from an earlier {@link #getKeyWord} and the key's encoding. */
+    void restoreKey(long word, byte[] source, int offset, int length) {
+        writer.setPosition(CONTENT_OFFSET);
+        writer.writeRawBytes(source, offset, length);
+        keyWord = word;
+        keyLength = length;
+        valueOffset = CONTENT_OFFSET + length;
+    }
+
+    /** Sets the key of the entry at {@code offset} in {@code data}. */
+    public void copyKey(byte[] data, int offset) {
+        if (layout.hasLongKey()) {
+            setLongKey(EntryLayout.readLongKey(data, offset));
+        } else {
+            int keyOffset = layout.findKeyEncoding(data, offset);
+            int length = layout.findKeyEnd(data, offset) - keyOffset;
+            restoreKey(layout.computePrefix(data, keyOffset, length), data, keyOffset, length);
+        }
+    }
+
+    /** Returns whether the entry at {@code offset}, which has this prefix, also has this key. */
+    public boolean hasKeyOf(byte[] data, int offset) {
+        return layout.hasLongKey()
+                || compareKeyBytes(
+                                data,
+                                layout.findKeyEncoding(data, offset),
+                                layout.findKeyEnd(data, offset))
+                        == 0;
+    }
+
+    public <O> void appendOrder(Encoder<O> encoder, O order) {
+        int lengthOffset = valueOffset;
+        writer.setPosition(lengthOffset);
+        writer.writeFixedInt(0);
+        encoder.encode(writer, order);
+        valueOffset = writer.getPosition();
+        Bytes.putInt(writer.getBuffer(), lengthOffset, valueOffset - lengthOffset - Integer.BYTES);
+    }
+
+    /** Completes the entry. A further call builds another entry with the same key and order. */
+    public <V> void finishEntry(Encoder<V> encoder, V value) {
+        writer.setPosition(valueOffset);
+        encoder.encode(writer, value);
+        byte[] data = writer.getBuffer();
+        int endOffset = writer.getPosition();
+        int offset = CONTENT_OFFSET;
+        int keySlot = 0;
+        if (layout.hasLongKey()) {
+            keySlot = findKeySlot(data, endOffset);
+            if (keySlot == 0) {
+                offset -= Long.BYTES;
+                Bytes.putLong(data, offset, keyWord);
+            }
+        } else {
+            offset = prependLength(data, offset, keyLength, EntryLayout.EXTENDED_KEY_LENGTH, 0);
+        }
+        entryOffset =
+                prependLength(
+                        data,
+                        offset,
+                        endOffset - offset,
+                        EntryLayout.EXTENDED_LENGTH,
+                        keySlot << EntryLayout.LENGTH_BITS);
+    }
+
+    public long getPrefix() {
+        return layout.hasLongKey() ? layout.computePrefix(keyWord) : keyWord;
+    }
+
+    public byte[] getBuffer() {
+        return writer.getBuffer();
+    }
+
+    public int getEntryOffset() {
+        return entryOffset;
+    }
+
+    public int getEntryLength() {
+        return writer.getPosition() - entryOffset;
+    }
+
+    /** Returns a long key itself, or the prefix of another key. */
+    long getKeyWord() {
+        return keyWord;
+    }
+
+    /** Returns the length of the key's encoding at {@code CONTENT_OFFSET}; 0 for a long key. */
+    int getKeyLength() {
+        return keyLength;
+    }
+
+    int compareKeyBytes(byte[] other, int fromOffset, int toOffset) {
+        return Arrays.compareUnsigned(
+                getBuffer(), CONTENT_OFFSET, CONTENT_OFFSET + keyLength, other, fromOffset, toOffset);
+    }
+
+    private int findKeySlot(byte[] data, int endOffset) {
+        if (layout.hasOrder()) {
+            return 0;
+        }
+        int wordCount = Math.min((endOffset - CONTENT_OFFSET) >> 3, MAX_KEY_SLOT);
+        if (wordCount > 0 && Bytes.getLong(data, CONTENT_OFFSET) == keyWord) {
+            return 1;
+        } else if (wordCount > 1 && Bytes.getLong(data, CONTENT_OFFSET + 8) == keyWord) {
+            return 2;
+        } else if (wordCount > 2 && Bytes.getLong(data, CONTENT_OFFSET + 16) == keyWord) {
+            return 3;
+        }
+        return 0;
+    }
+
+    private static int prependLength(
+            byte[] data, int offset, int length, int extendedLength, int flags) {
+        if (length < extendedLength) {
+            data[offset - 1] = (byte) (flags | length);
+            return offset - 1;
+        }
+        ByteWriter.checkRecordSize(length);
+        Bytes.putInt(data, offset - Integer.BYTES, length);
+        data[offset - Integer.BYTES - 1] = (byte) (flags | extendedLength);
+        return offset - Integer.BYTES - 1;
+    }
+}

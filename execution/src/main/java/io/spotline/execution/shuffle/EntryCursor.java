@@ -1,0 +1,64 @@
+package io.spotline.execution.shuffle;
+
+import io.spotline.execution.codec.ByteReader;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.task.SegmentReader;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the entries of a group. Several cursors can read one group independently. */
+public final class EntryCursor {
+    private final EntryGroup group;
+    private final ByteReader reader = new ByteReader();
+    private int nextIndex;
+    private int entryOffset;
+    private boolean isInSpillFile;
+    private @Nullable BlockCursor spilledEntries;
+
+    public EntryCursor(EntryGroup group) {
+        this.group = group;
+    }
+
+    /** Moves before the first entry of the group's current key. */
+    public void rewindCursor() {
+        nextIndex = group.startIndex;
+        isInSpillFile = false;
+    }
+
+    public boolean nextEntry() {
+        if (nextIndex < group.endIndex) {
+            entryOffset = (int) (group.references[nextIndex++] & group.offsetMask);
+            return true;
+        }
+        return group.spillFile != null && nextSpilledEntry();
+    }
+
+    public byte[] getData() {
+        return isInSpillFile && spilledEntries != null ? spilledEntries.getData() : group.data;
+    }
+
+    public int getEntryOffset() {
+        return entryOffset;
+    }
+
+    public int getEntryLength() {
+        return EntryLayout.findEnd(getData(), entryOffset) - entryOffset;
+    }
+
+    public <T> T decodeValue(Codec<T> codec) {
+        byte[] data = getData();
+        reader.setSource(data, group.layout.findValue(data, entryOffset));
+        return codec.decode(reader);
+    }
+
+    @SuppressWarnings("NullAway") // The caller has checked group.spillFile.
+    private boolean nextSpilledEntry() {
+        if (!isInSpillFile) {
+            SegmentReader run = group.spillFile.openRuns().getFirst();
+            spilledEntries = new BlockCursor(run);
+            isInSpillFile = true;
+        }
+        boolean hasEntry = spilledEntries.nextEntry();
+        entryOffset = spilledEntries.getEntryOffset();
+        return hasEntry;
+    }
+}

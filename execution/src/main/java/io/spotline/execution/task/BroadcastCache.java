@@ -1,0 +1,45 @@
+package io.spotline.execution.task;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable tables that a job's tasks have built from broadcast inputs. Thread-safe. */
+public final class BroadcastCache {
+    private record TableKey(int stageIndex, Object definition) {}
+
+    private static final class Slot {
+        final ReentrantLock lock = new ReentrantLock();
+        @Nullable Object table;
+    }
+
+    private final Map<TableKey, Slot> slots = new ConcurrentHashMap<>();
+
+    /**
+     * Returns the table that {@code definition} derives from the output of {@code stageIndex}. One
+     * caller builds it while the others wait; if that caller fails, the next one builds it.
+     */
+    @SuppressWarnings("unchecked")
+    public <T> T getTable(int stageIndex, Object definition, Supplier<T> buildTable) {
+        Slot slot = slots.computeIfAbsent(new TableKey(stageIndex, definition), _ -> new Slot());
+        slot.lock.lock();
+        try {
+            if (slot.table == null) {
+                slot.table = buildTable.get();
+            }
+            return (T) slot.table;
+        } finally {
+            slot.lock.unlock();
+        }
+    }
+
+    public void releaseTables(int stageIndex) {
+        slots.keySet().removeIf(key -> key.stageIndex() == stageIndex);
+    }
+
+    public void releaseAllTables() {
+        slots.clear();
+    }
+}

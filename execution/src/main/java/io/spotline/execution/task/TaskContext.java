@@ -1,0 +1,205 @@
+package io.spotline.execution.task;
+
+import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.codec.UnsupportedDataException;
+import io.spotline.execution.partition.PartitionFile;
+import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.TaskSpec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the operators of one task attempt share. */
+public final class TaskContext {
+    private static final int MAX_RECORD_TEXT_LENGTH = 500;
+    private static final int MAX_MESSAGE_LENGTH = 4_000;
+    private static final int MAX_STACK_TRACE_LENGTH = 32_000;
+
+    private final Stage stage;
+    private final TaskSpec task;
+    private final TaskEnvironment environment;
+    private final BroadcastCache broadcastCache;
+    private final PartitionInfo.Builder result;
+    private final Deque<Closeable> resources = new ArrayDeque<>();
+    private @Nullable String sourceUri;
+    private @Nullable TaskAbortException firstFailure;
+
+    public TaskContext(
+            Stage stage, TaskSpec task, TaskEnvironment environment, BroadcastCache broadcastCache) {
+        this.stage = stage;
+        this.task = task;
+        this.environment = environment;
+        this.broadcastCache = broadcastCache;
+        this.result = PartitionInfo.newBuilder().setKey(task.getKey());
+    }
+
+    public Stage getStage() {
+        return stage;
+    }
+
+    public TaskSpec getTask() {
+        return task;
+    }
+
+    public int getPartitionIndex() {
+        return task.getKey().getPartitionIndex();
+    }
+
+    public TaskEnvironment getEnvironment() {
+        return environment;
+    }
+
+    public BroadcastCache getBroadcastCache() {
+        return broadcastCache;
+    }
+
+    /** Returns the task's result, which the stage's output operator completes. */
+    public PartitionInfo.Builder getResult() {
+        return result;
+    }
+
+    /** Opens the output file, which is closed when the task ends. */
+    public PartitionWriter openPartitionWriter() throws IOException {
+        return registerResource(
+                new PartitionWriter(
+                        environment.getOutputFile(),
+                        task.getLayout().getBucketCount(),
+                        environment.getCompression()));
+    }
+
+    public void setResult(PartitionFile file) {
+        result.setDigest(file.getDigest())
+                .setRecordCount(file.getRecordCount())
+                .setRawBytes(file.getRawBytes())
+                .setStoredBytes(file.getStoredBytes());
+    }
+
+    /** Sets the file that later failures name as their input. */
+    public void setSourceUri(String sourceUri) {
+        this.sourceUri = sourceUri;
+    }
+
+    /** Returns one reader per segment of input {@code inputIndex}. */
+    public List<SegmentReader> openInput(int inputIndex) {
+        List<MemorySegment> segments = environment.getInputSegments(inputIndex);
+        List<SegmentReader> readers = new ArrayList<>(segments.size());
+        for (MemorySegment segment : segments) {
+            readers.add(new SegmentReader(this, segment, inputIndex, readers.size()));
+        }
+        return readers;
+    }
+
+    public Path createScratchFile() throws IOException {
+        return Files.createTempFile(environment.getScratchDirectory(), "spill", null);
+    }
+
+    /** Closes {@code resource} when the task ends, whatever its outcome. */
+    public <R extends Closeable> R registerResource(R resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    /** Closes the registered resources and throws the task's first failure, if any. */
+    public PartitionInfo endTask() throws TaskFailedException {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (IOException exception) {
+                recordIoFailure(exception);
+            }
+        }
+        if (firstFailure != null) {
+            throw firstFailure.getFailure();
+        }
+        return result.build();
+    }
+
+    public void checkCancellation() {
+        if (environment.isCancelled()) {
+            throw recordFailure(
+                    FailureKind.FAILURE_KIND_CANCELLED,
+                    Failure.newBuilder().setMessage("The task was cancelled"),
+                    null);
+        }
+    }
+
+    /** Records a failure of this worker's storage or of the object store. */
+    public TaskAbortException recordIoFailure(IOException cause) {
+        return recordFailure(
+                FailureKind.FAILURE_KIND_TRANSIENT,
+                Failure.newBuilder().setMessage(cause.toString()).setInput(describeInput()),
+                cause);
+    }
+
+    /**
+     * Records that an operator threw {@code cause}. A failure that passes through the operator from
+     * a later one keeps its attribution.
+     *
+     * @param record the record or key that the operator was processing, if any
+     */
+    public TaskAbortException recordOperatorFailure(
+            String operatorName, @Nullable Object record, Throwable cause) {
+        if (firstFailure != null) {
+            return firstFailure;
+        }
+        boolean isFatal =
+                cause instanceof MalformedRecordException
+                        || cause instanceof UnsupportedDataException;
+        String input = describeInput() + (record == null ? "" : ", " + describeRecord(record));
+        return recordFailure(
+                isFatal ? FailureKind.FAILURE_KIND_FATAL : FailureKind.FAILURE_KIND_USER_ERROR,
+                Failure.newBuilder()
+                        .setMessage(isFatal ? String.valueOf(cause.getMessage()) : cause.toString())
+                        .setOperatorName(operatorName)
+                        .setInput(input),
+                cause);
+    }
+
+    /** Records a failure and returns the exception to throw, which is that of the first failure. */
+    public TaskAbortException recordFailure(
+            FailureKind kind, Failure.Builder failure, @Nullable Throwable cause) {
+        if (firstFailure == null) {
+            failure.setStageName(stage.getName());
+            failure.setMessage(truncateText(failure.getMessage(), MAX_MESSAGE_LENGTH));
+            if (cause != null) {
+                StringWriter stackTrace = new StringWriter();
+                cause.printStackTrace(new PrintWriter(stackTrace));
+                failure.setStackTrace(truncateText(stackTrace.toString(), MAX_STACK_TRACE_LENGTH));
+            }
+            firstFailure =
+                    new TaskAbortException(new TaskFailedException(kind, failure.build(), cause));
+        }
+        return firstFailure;
+    }
+
+    private String describeInput() {
+        return sourceUri != null ? sourceUri : "partition " + getPartitionIndex();
+    }
+
+    private static String describeRecord(Object record) {
+        try {
+            return "record " + truncateText(record.toString(), MAX_RECORD_TEXT_LENGTH);
+        } catch (RuntimeException | VirtualMachineError _) {
+            return "a record of " + record.getClass().getName() + " whose toString fails";
+        }
+    }
+
+    private static String truncateText(String text, int maxLength) {
+        return text.length() <= maxLength ? text : text.substring(0, maxLength) + "...";
+    }
+}
