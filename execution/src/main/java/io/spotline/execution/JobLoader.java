@@ -25,7 +25,8 @@ public final class JobLoader {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
         }
         try {
-            return planJob(createJob(classLoader, jar, className), arguments, classLoader::closeJar);
+            return planJob(
+                    createJob(classLoader, jar, className), arguments, classLoader::closeJar);
         } catch (InvalidJobException exception) {
             classLoader.closeJar();
             throw exception;
@@ -61,7 +62,8 @@ public final class JobLoader {
         }
     }
 
-    private static LoadedJob planJob(Job job, Map<String, String> arguments, Runnable releaseClasses)
+    private static LoadedJob planJob(
+            Job job, Map<String, String> arguments, Runnable releaseClasses)
             throws InvalidJobException {
         try {
             return PlannedJob.planJob(job, arguments, releaseClasses);

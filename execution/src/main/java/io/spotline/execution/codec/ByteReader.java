@@ -14,6 +14,7 @@ public final class ByteReader {
     private byte[] buffer = EMPTY;
     private int position;
 
+    @SuppressWarnings("ReferenceEquality")
     public void setSource(byte[] buffer, int position) {
         // The comparison avoids a garbage collector barrier for each record.
         if (this.buffer != buffer) {

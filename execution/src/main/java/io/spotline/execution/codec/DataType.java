@@ -32,7 +32,11 @@ public sealed interface DataType {
     record Component(String name, Class<?> declaredType, DataType type, boolean isDescending) {
         private String describeComponent() {
             return String.join(
-                    " ", name, declaredType.getName(), type.describeType(), isDescending ? "-" : "+");
+                    " ",
+                    name,
+                    declaredType.getName(),
+                    type.describeType(),
+                    isDescending ? "-" : "+");
         }
     }
 
@@ -46,7 +50,9 @@ public sealed interface DataType {
             case Sequence list -> "List<" + list.elementType().describeType() + ">";
             case Composite record ->
                     record.type().getName()
-                            + record.components().stream().map(Component::describeComponent).toList();
+                            + record.components().stream()
+                                    .map(Component::describeComponent)
+                                    .toList();
         };
     }
 

@@ -4,8 +4,8 @@ import java.lang.reflect.Array;
 import java.util.List;
 
 /**
- * Creates encoders whose output, compared as unsigned bytes, orders as the values do. No encoding is
- * a prefix of another, so encodings can be concatenated and inverted.
+ * Creates encoders whose output, compared as unsigned bytes, orders as the values do. No encoding
+ * is a prefix of another, so encodings can be concatenated and inverted.
  */
 public final class OrderEncoders {
     private static final ClassValue<Encoder<?>> ENCODERS =
@@ -33,7 +33,8 @@ public final class OrderEncoders {
             case DataType.Enumeration _ ->
                     (writer, value) -> writer.writeOrderedChar((char) ((Enum<?>) value).ordinal());
             case DataType.Sequence(DataType element) -> createListEncoder(createEncoder(element));
-            case DataType.Composite composite -> RecordCodecGenerator.generateOrderEncoder(composite);
+            case DataType.Composite composite ->
+                    RecordCodecGenerator.generateOrderEncoder(composite);
         };
     }
 

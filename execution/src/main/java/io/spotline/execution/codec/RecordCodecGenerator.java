@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.invoke.MethodType.methodType;
 
 import io.spotline.execution.codec.DataType.Component;
 import io.spotline.execution.codec.DataType.Composite;
@@ -61,7 +60,10 @@ final class RecordCodecGenerator {
     private Object generateInstance() {
         String className = record.type().getSimpleName() + (isOrdered ? "OrderEncoder" : "Codec");
         byte[] classBytes =
-                ClassFile.of().build(ClassDesc.of(getClass().getPackageName(), className), this::buildClass);
+                ClassFile.of()
+                        .build(
+                                ClassDesc.of(getClass().getPackageName(), className),
+                                this::buildClass);
         try {
             return MethodHandles.lookup()
                     .defineHiddenClassWithClassData(classBytes, List.copyOf(constants), true)
@@ -209,13 +211,17 @@ final class RecordCodecGenerator {
 
     private static void invokeWriter(CodeBuilder code, String prefix, Class<?> type) {
         code.invokevirtual(
-                WRITER, prefix + capitalizeName(type), MethodTypeDesc.of(CD_void, describeClass(type)));
+                WRITER,
+                prefix + capitalizeName(type),
+                MethodTypeDesc.of(CD_void, describeClass(type)));
     }
 
     private static CodeBuilder invokeReader(CodeBuilder code, Class<?> type) {
         return code.aload(BUFFER_SLOT)
                 .invokevirtual(
-                        READER, "read" + capitalizeName(type), MethodTypeDesc.of(describeClass(type)));
+                        READER,
+                        "read" + capitalizeName(type),
+                        MethodTypeDesc.of(describeClass(type)));
     }
 
     private static CodeBuilder invokeHandle(CodeBuilder code, MethodHandle handle) {

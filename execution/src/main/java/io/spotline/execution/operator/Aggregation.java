@@ -71,9 +71,11 @@ public final class Aggregation<K, T, P, R> {
             KeyDefinition<K, T> key, BiFunction<? super K, Long, ? extends R> createResult) {
         Codec<Long> codec =
                 Codecs.composeCodec(
-                        (ByteWriter writer, Long count) -> writer.writeVarint(Math.toIntExact(count)),
+                        (ByteWriter writer, Long count) ->
+                                writer.writeVarint(Math.toIntExact(count)),
                         (ByteReader reader) -> (long) reader.readVarint());
-        return new Aggregation<>(key, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
+        return new Aggregation<>(
+                key, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
     }
 
     /** The records are their own keys, so the partial values are empty. */
@@ -104,7 +106,12 @@ public final class Aggregation<K, T, P, R> {
                 KeyedInput<K, P> input = new KeyedInput<>(context, 0, key, getPartialCodec.get());
                 foldInput(context, input, null, fold, output);
             } else {
-                foldInput(context, KeyedInput.openInput(context, 0, key), createPartial, fold, output);
+                foldInput(
+                        context,
+                        KeyedInput.openInput(context, 0, key),
+                        createPartial,
+                        fold,
+                        output);
             }
         };
     }
@@ -114,7 +121,8 @@ public final class Aggregation<K, T, P, R> {
     }
 
     @SuppressWarnings("unchecked") // Without a function, the two types are the same.
-    private static <V, P> P convertValue(@Nullable Function<? super V, ? extends P> function, V value) {
+    private static <V, P> P convertValue(
+            @Nullable Function<? super V, ? extends P> function, V value) {
         return function == null ? (P) value : requireRecord(function.apply(value));
     }
 
@@ -129,7 +137,9 @@ public final class Aggregation<K, T, P, R> {
         Emitter<P> emitResult =
                 finish == null
                         ? (Emitter<P>) output
-                        : partial -> output.emit(requireRecord(finish.apply(input.decodeKey(), partial)));
+                        : partial ->
+                                output.emit(
+                                        requireRecord(finish.apply(input.decodeKey(), partial)));
         while (input.nextKey()) {
             try {
                 foldGroup(input, convert, fold, emitResult);

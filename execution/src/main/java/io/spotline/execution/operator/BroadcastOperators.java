@@ -31,7 +31,9 @@ public final class BroadcastOperators {
     }
 
     public static <K, T, U, R> OperatorFactory<T, R> createJoin(
-            KeyDefinition<K, T> leftKey, KeyDefinition<K, U> tableKey, JoinDefinition<T, U, R> join) {
+            KeyDefinition<K, T> leftKey,
+            KeyDefinition<K, U> tableKey,
+            JoinDefinition<T, U, R> join) {
         BiFunction<? super T, ? super U, ? extends R> joinPair = join.joinPair();
         Function<? super T, ? extends R> mapUnmatched = join.mapUnmatched();
         return (context, output) -> {

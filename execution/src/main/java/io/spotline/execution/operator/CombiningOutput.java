@@ -102,7 +102,8 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         if (recordsUntilSizeSample <= 0) {
             entry.finishEntry(partialCodec, partial);
             int length = entry.getEntryLength();
-            recordsUntilSizeSample = Math.clamp(SIZE_SAMPLE_BYTES / length, 1, MAX_SIZE_SAMPLE_INTERVAL);
+            recordsUntilSizeSample =
+                    Math.clamp(SIZE_SAMPLE_BYTES / length, 1, MAX_SIZE_SAMPLE_INTERVAL);
             inputBytes += (long) length * recordsUntilSizeSample;
             context.task().checkCancellation();
         }
@@ -112,7 +113,8 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         boolean isIneffective =
                 isFull
                         ? 3 * keyCount > 2 * recordCount
-                        : recordCount == PROBE_RECORD_COUNT && keyCount > recordCount - recordCount / 32;
+                        : recordCount == PROBE_RECORD_COUNT
+                                && keyCount > recordCount - recordCount / 32;
         if (isIneffective) {
             flushTable();
             remainingBypassCount = nextBypassCount;

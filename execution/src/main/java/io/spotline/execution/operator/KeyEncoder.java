@@ -74,6 +74,7 @@ final class KeyEncoder<K, T> {
             KeyDefinition.ValueOrder<O, T> order, EntryBuilder entry) {
         Encoder<O> encoder = OrderEncoders.getEncoder(order.type());
         Function<? super T, ? extends O> getOrder = order.getOrder();
-        return record -> entry.appendOrder(encoder, KeyDefinition.requireKey(getOrder.apply(record)));
+        return record ->
+                entry.appendOrder(encoder, KeyDefinition.requireKey(getOrder.apply(record)));
     }
 }

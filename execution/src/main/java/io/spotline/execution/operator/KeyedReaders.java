@@ -58,7 +58,9 @@ public final class KeyedReaders {
     }
 
     public static <K, T, U, R> StageReader<R> createJoinReader(
-            KeyDefinition<K, T> leftKey, KeyDefinition<K, U> rightKey, JoinDefinition<T, U, R> join) {
+            KeyDefinition<K, T> leftKey,
+            KeyDefinition<K, U> rightKey,
+            JoinDefinition<T, U, R> join) {
         return (context, output) ->
                 new ShuffleJoin<>(context, leftKey, rightKey, output).joinInputs(join);
     }

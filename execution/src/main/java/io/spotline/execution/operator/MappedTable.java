@@ -30,7 +30,8 @@ import java.util.Objects;
  * is garbage collected.
  */
 final class MappedTable<V> implements BroadcastTable<V> {
-    private static final ValueLayout.OfLong INDEX_WORD = ValueLayout.JAVA_LONG.withOrder(BIG_ENDIAN);
+    private static final ValueLayout.OfLong INDEX_WORD =
+            ValueLayout.JAVA_LONG.withOrder(BIG_ENDIAN);
 
     private final EntryLayout layout;
     private final Codec<V> codec;
@@ -50,7 +51,8 @@ final class MappedTable<V> implements BroadcastTable<V> {
                 long prefix = sorter.getGroup().readPrefix();
                 cursor.rewindCursor();
                 while (cursor.nextEntry()) {
-                    entryOutput.write(cursor.getData(), cursor.getEntryOffset(), cursor.getEntryLength());
+                    entryOutput.write(
+                            cursor.getData(), cursor.getEntryOffset(), cursor.getEntryLength());
                     endOffset += cursor.getEntryLength();
                     indexOutput.writeLong(prefix);
                     indexOutput.writeLong(endOffset);

@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 public final class NarrowOperators {
     private NarrowOperators() {}
 
-    public static <T, R> OperatorFactory<T, R> createMap(Function<? super T, ? extends R> function) {
+    public static <T, R> OperatorFactory<T, R> createMap(
+            Function<? super T, ? extends R> function) {
         return (context, output) ->
                 new Operator<>() {
                     @Override

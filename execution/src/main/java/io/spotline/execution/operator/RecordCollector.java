@@ -13,7 +13,11 @@ final class RecordCollector<T> extends Operator<T> {
 
     static <T> void readSideInput(OperatorContext context, Codec<T> codec, Consumer<T> consumer) {
         StageReaders.readInput(
-                context.task(), context.sideInputIndex(), codec, null, new RecordCollector<>(consumer));
+                context.task(),
+                context.sideInputIndex(),
+                codec,
+                null,
+                new RecordCollector<>(consumer));
     }
 
     @Override

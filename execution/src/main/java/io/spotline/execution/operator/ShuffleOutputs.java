@@ -64,7 +64,8 @@ public final class ShuffleOutputs {
             Codec<T> codec = Codecs.getCodec(type);
             ByteWriter writer = new ByteWriter();
             return new BucketOutput<>(context) {
-                private long hash = new SplittableRandom(context.task().getPartitionIndex()).nextLong();
+                private long hash =
+                        new SplittableRandom(context.task().getPartitionIndex()).nextLong();
 
                 @Override
                 public void emit(T record) {
@@ -74,7 +75,10 @@ public final class ShuffleOutputs {
                         ByteWriter.checkRecordSize(writer.getPosition());
                         hash += GOLDEN_INCREMENT;
                         buckets.appendRecord(
-                                buckets.findBucket(hash), writer.getBuffer(), 0, writer.getPosition());
+                                buckets.findBucket(hash),
+                                writer.getBuffer(),
+                                0,
+                                writer.getPosition());
                     } catch (Throwable cause) {
                         throw context.recordFailure(record, cause);
                     }

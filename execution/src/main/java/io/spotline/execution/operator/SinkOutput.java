@@ -17,7 +17,9 @@ public final class SinkOutput<T> extends Operator<T> {
         this.context = context;
         TaskContext task = context.task();
         try {
-            file = task.registerResource(new PartFileWriter<>(task.getEnvironment().getOutputFile(), format));
+            file =
+                    task.registerResource(
+                            new PartFileWriter<>(task.getEnvironment().getOutputFile(), format));
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);
         }

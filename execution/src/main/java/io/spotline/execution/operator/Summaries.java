@@ -68,7 +68,8 @@ public final class Summaries {
         }
 
         void writeSummary(long recordCount, ByteWriter writer) {
-            getSummaryCodec().encode(writer, new Summary(definition.summaryId(), recordCount, keys));
+            getSummaryCodec()
+                    .encode(writer, new Summary(definition.summaryId(), recordCount, keys));
         }
 
         private static <K, T> byte[] encodeKey(KeyDefinition<K, T> key, T record) {

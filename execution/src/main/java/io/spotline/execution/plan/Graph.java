@@ -46,12 +46,16 @@ final class Graph {
             throw new IllegalArgumentException(
                     "The job exceeds the limit of " + MAX_NODE_COUNT + " operators");
         }
-        StringBuilder signature = new StringBuilder(kind).append(' ').append(describeType(recordType));
+        StringBuilder signature =
+                new StringBuilder(kind).append(' ').append(describeType(recordType));
         for (Object parameter : parameters) {
-            signature.append(' ').append(parameter instanceof Class<?> type ? describeType(type) : parameter);
+            signature
+                    .append(' ')
+                    .append(parameter instanceof Class<?> type ? describeType(type) : parameter);
         }
         String name = kind + " at " + findCallSite();
-        Node node = new Node(nodes.size(), operation, recordType, parents, signature.toString(), name);
+        Node node =
+                new Node(nodes.size(), operation, recordType, parents, signature.toString(), name);
         nodes.add(node);
         return node;
     }
@@ -110,13 +114,17 @@ final class Graph {
     }
 
     private String describeType(Class<?> type) {
-        return typeDescriptions.computeIfAbsent(type, _ -> DataType.analyzeType(type).describeType());
+        return typeDescriptions.computeIfAbsent(
+                type, _ -> DataType.analyzeType(type).describeType());
     }
 
     private static String findCallSite() {
         return STACK_WALKER.walk(
                 frames ->
-                        frames.filter(frame -> !API_IMPLEMENTATIONS.contains(frame.getDeclaringClass()))
+                        frames.filter(
+                                        frame ->
+                                                !API_IMPLEMENTATIONS.contains(
+                                                        frame.getDeclaringClass()))
                                 .findFirst()
                                 .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
                                 .orElseThrow());

@@ -67,7 +67,8 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public <R> Dataset<R> mapPartitions(
             Class<R> resultType, IntFunction<PartitionProcessor<T, R>> createProcessor) {
-        return addNarrow("mapPartitions", resultType, NarrowOperators.createMapPartitions(createProcessor));
+        return addNarrow(
+                "mapPartitions", resultType, NarrowOperators.createMapPartitions(createProcessor));
     }
 
     @Override
@@ -95,12 +96,14 @@ final class GraphDataset<T> implements Dataset<T> {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new IllegalArgumentException("fraction=" + fraction + " is not between 0 and 1");
         }
-        return addNarrow("sample", type, NarrowOperators.<T>createSample(fraction, seed), fraction, seed);
+        return addNarrow(
+                "sample", type, NarrowOperators.<T>createSample(fraction, seed), fraction, seed);
     }
 
     @Override
     public <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
-        return addShuffle("keyBy", KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true));
+        return addShuffle(
+                "keyBy", KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true));
     }
 
     @Override
@@ -111,7 +114,8 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public Dataset<T> distinct() {
         KeyDefinition<T, T> key = KeyDefinition.defineKey(type, type, record -> record, true);
-        return addShuffle("keyBy", key).addAggregate("distinct", type, Aggregation.defineDistinct(key));
+        return addShuffle("keyBy", key)
+                .addAggregate("distinct", type, Aggregation.defineDistinct(key));
     }
 
     @Override
@@ -156,7 +160,13 @@ final class GraphDataset<T> implements Dataset<T> {
         KeyDefinition.ValueOrder<?, T> order = key.valueOrder();
         Object orderType = order == null ? "unordered" : order.type();
         Node shuffle =
-                graph.addNode(kind, new Operation.Shuffle(key), type, List.of(node), key.keyType(), orderType);
+                graph.addNode(
+                        kind,
+                        new Operation.Shuffle(key),
+                        type,
+                        List.of(node),
+                        key.keyType(),
+                        orderType);
         return new GraphKeyedDataset<>(this, shuffle, key, false);
     }
 
@@ -175,11 +185,13 @@ final class GraphDataset<T> implements Dataset<T> {
 
     private <R> Dataset<R> addNarrow(
             String kind, Class<R> resultType, OperatorFactory<T, R> factory, Object... parameters) {
-        return graph.addDataset(kind, new Operation.Narrow(factory), resultType, List.of(node), parameters);
+        return graph.addDataset(
+                kind, new Operation.Narrow(factory), resultType, List.of(node), parameters);
     }
 
     private Dataset<T> addSort(KeyDefinition<?, T> key) {
-        return graph.addDataset("sortBy", new Operation.Sort(key), type, List.of(node), key.keyType());
+        return graph.addDataset(
+                "sortBy", new Operation.Sort(key), type, List.of(node), key.keyType());
     }
 
     private void addSink(String kind, String outputName, String fileSuffix, LineFormat<T> format) {

@@ -80,7 +80,11 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
 
     @Override
     public <U> Dataset<T> antiJoin(KeyedDataset<K, U> other) {
-        return addJoin("antiJoin", other, dataset.type, new JoinDefinition<T, U, T>(null, record -> record));
+        return addJoin(
+                "antiJoin",
+                other,
+                dataset.type,
+                new JoinDefinition<T, U, T>(null, record -> record));
     }
 
     @Override
@@ -89,7 +93,10 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
         StageReader<R> reader = KeyedReaders.createCoGroupReader(key, right.key, function);
         return graph.addDataset(
-                "coGroup", new Operation.Keyed(reader), resultType, List.of(shuffle, right.shuffle));
+                "coGroup",
+                new Operation.Keyed(reader),
+                resultType,
+                List.of(shuffle, right.shuffle));
     }
 
     @Override
@@ -103,7 +110,8 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         if (count < 1) {
             throw new IllegalArgumentException("count=" + count + " is not positive");
         }
-        return addAggregate("topByKey", dataset.type, Aggregation.defineTop(key, count, order), count);
+        return addAggregate(
+                "topByKey", dataset.type, Aggregation.defineTop(key, count, order), count);
     }
 
     @Override
@@ -119,24 +127,36 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             Class<R> resultType,
             BiFunction<? super K, ? super A, ? extends R> createResult) {
         Aggregation<K, T, A, R> aggregation =
-                Aggregation.defineAggregate(key, accumulatorType, createAccumulator, merge, createResult);
+                Aggregation.defineAggregate(
+                        key, accumulatorType, createAccumulator, merge, createResult);
         return addAggregate("aggregateByKey", resultType, aggregation, accumulatorType);
     }
 
     @Override
     public <R> Dataset<R> countByKey(
             Class<R> resultType, BiFunction<? super K, Long, ? extends R> createResult) {
-        return addAggregate("countByKey", resultType, Aggregation.<K, T, R>defineCount(key, createResult));
+        return addAggregate(
+                "countByKey", resultType, Aggregation.<K, T, R>defineCount(key, createResult));
     }
 
     <R> Dataset<R> addAggregate(
-            String kind, Class<R> resultType, Aggregation<K, T, ?, R> aggregation, Object... parameters) {
+            String kind,
+            Class<R> resultType,
+            Aggregation<K, T, ?, R> aggregation,
+            Object... parameters) {
         return graph.addDataset(
-                kind, new Operation.Aggregate(aggregation), resultType, List.of(shuffle), parameters);
+                kind,
+                new Operation.Aggregate(aggregation),
+                resultType,
+                List.of(shuffle),
+                parameters);
     }
 
     private <U, R> Dataset<R> addJoin(
-            String kind, KeyedDataset<K, U> other, Class<R> resultType, JoinDefinition<T, U, R> join) {
+            String kind,
+            KeyedDataset<K, U> other,
+            Class<R> resultType,
+            JoinDefinition<T, U, R> join) {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
         if (right.isBroadcast) {
             return dataset.addBroadcast(

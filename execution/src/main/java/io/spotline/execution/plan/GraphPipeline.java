@@ -52,7 +52,8 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T> Dataset<T> read(String glob, InputFormat<T> format) {
-        return addFileSource(glob, format, format.getRecordType(), StageReaders.createFileReader(format));
+        return addFileSource(
+                glob, format, format.getRecordType(), StageReaders.createFileReader(format));
     }
 
     @Override
@@ -83,6 +84,11 @@ final class GraphPipeline implements Pipeline {
         boolean isSplittable = format.isSplittable();
         Source source = Source.newBuilder().setGlob(glob).setSplittable(isSplittable).build();
         return graph.addDataset(
-                "read", new Operation.Read(source, reader), resultType, List.of(), glob, isSplittable);
+                "read",
+                new Operation.Read(source, reader),
+                resultType,
+                List.of(),
+                glob,
+                isSplittable);
     }
 }

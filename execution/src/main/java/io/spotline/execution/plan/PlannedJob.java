@@ -36,7 +36,8 @@ public final class PlannedJob implements LoadedJob {
      *
      * @param releaseClasses runs when the result is closed
      */
-    public static LoadedJob planJob(Job job, Map<String, String> arguments, Runnable releaseClasses) {
+    public static LoadedJob planJob(
+            Job job, Map<String, String> arguments, Runnable releaseClasses) {
         ClassLoader classLoader = job.getClass().getClassLoader();
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {

@@ -34,11 +34,13 @@ record PlannedStage(
             chain.push((Operator<Object>) output.code().createOperator(output.createContext(task)));
             for (Step<OperatorFactory<?, ?>> step : operators.reversed()) {
                 currentName = step.name();
-                OperatorFactory<Object, Object> factory = (OperatorFactory<Object, Object>) step.code();
+                OperatorFactory<Object, Object> factory =
+                        (OperatorFactory<Object, Object>) step.code();
                 chain.push(factory.createOperator(step.createContext(task), chain.getFirst()));
             }
             currentName = reader.name();
-            ((StageReader<Object>) reader.code()).readRecords(reader.createContext(task), chain.getFirst());
+            ((StageReader<Object>) reader.code())
+                    .readRecords(reader.createContext(task), chain.getFirst());
             for (Step<OperatorFactory<?, ?>> step : operators) {
                 currentName = step.name();
                 chain.pop().finishInput();

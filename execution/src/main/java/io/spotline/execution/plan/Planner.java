@@ -89,7 +89,8 @@ final class Planner {
         NodePlan plan = getPlan(node);
         plan.openStage = stage;
         if (stage != null
-                && (plan.consumers.size() > 1 || stage.getOperatorCount() >= MAX_FUSED_OPERATOR_COUNT)) {
+                && (plan.consumers.size() > 1
+                        || stage.getOperatorCount() >= MAX_FUSED_OPERATOR_COUNT)) {
             materializeNode(node);
         }
     }
@@ -105,7 +106,8 @@ final class Planner {
         int sideInputIndex =
                 node.parents.size() == 1
                         ? NO_SIDE_INPUT
-                        : stage.addInput(materializeNode(node.parents.getLast()), INPUT_KIND_BROADCAST);
+                        : stage.addInput(
+                                materializeNode(node.parents.getLast()), INPUT_KIND_BROADCAST);
         stage.addOperator(node, narrow.factory(), sideInputIndex);
         return stage;
     }
@@ -121,7 +123,8 @@ final class Planner {
 
     /** A union of unions reads all their inputs directly. */
     private StageBuilder planUnion(Node node) {
-        StageBuilder stage = new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
+        StageBuilder stage =
+                new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
         for (Node parent : node.parents) {
             StageBuilder parentStage = getPlan(parent).openStage;
             if (parent.operation instanceof Operation.Union && parentStage != null) {
@@ -136,7 +139,8 @@ final class Planner {
     private StageBuilder planRepartition(Node node) {
         OutputFactory<?> output = ShuffleOutputs.createRepartitionOutput(node.recordType);
         int shuffleIndex = addShuffleStage(continueStage(node.parents.getFirst()), node, output);
-        StageBuilder stage = new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
+        StageBuilder stage =
+                new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
         stage.addInput(shuffleIndex, INPUT_KIND_SHUFFLE);
         return stage;
     }
@@ -144,7 +148,8 @@ final class Planner {
     /** Stores the input with key samples, derives quantiles, and shuffles by key range. */
     private StageBuilder planSort(Node node, KeyDefinition<?, ?> key) {
         Node parent = node.parents.getFirst();
-        StageBuilder quantiles = new StageBuilder(node, Summaries.createQuantileReader(node.nodeIndex));
+        StageBuilder quantiles =
+                new StageBuilder(node, Summaries.createQuantileReader(node.nodeIndex));
         quantiles.addInput(addSummary(parent, node, key), INPUT_KIND_SUMMARY);
         OutputFactory<byte[]> quantileOutput =
                 context -> new PartitionOutput<>(context, byte[].class, List.of());
@@ -194,7 +199,8 @@ final class Planner {
 
     private StageBuilder readShuffles(Node node, StageReader<?> reader) {
         StageBuilder stage = new StageBuilder(node, reader);
-        node.parents.forEach(parent -> stage.addInput(getPlan(parent).stageIndex, INPUT_KIND_SHUFFLE));
+        node.parents.forEach(
+                parent -> stage.addInput(getPlan(parent).stageIndex, INPUT_KIND_SHUFFLE));
         return stage;
     }
 
@@ -202,7 +208,8 @@ final class Planner {
     private StageBuilder continueStage(Node node) {
         NodePlan plan = getPlan(node);
         if (plan.stageIndex >= 0) {
-            StageBuilder stage = new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
+            StageBuilder stage =
+                    new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
             stage.addInput(plan.stageIndex, INPUT_KIND_NARROW);
             return stage;
         }
@@ -214,7 +221,9 @@ final class Planner {
         return stage;
     }
 
-    /** Returns the PARTITIONED stage that stores the dataset {@code node}, and adds it if needed. */
+    /**
+     * Returns the PARTITIONED stage that stores the dataset {@code node}, and adds it if needed.
+     */
     @SuppressWarnings("unchecked")
     private int materializeNode(Node node) {
         NodePlan plan = getPlan(node);
@@ -223,11 +232,16 @@ final class Planner {
             Class<Object> type = (Class<Object>) node.recordType;
             // Later consumers can still add summaries to this list.
             List<Summaries.Definition<Object>> summaries = plan.summaries;
-            OutputFactory<Object> output = context -> new PartitionOutput<>(context, type, summaries);
+            OutputFactory<Object> output =
+                    context -> new PartitionOutput<>(context, type, summaries);
             plan.stageIndex =
                     addStage(
                             stage.buildStage(
-                                    stage.getName(), OUTPUT_KIND_PARTITIONED, node, output, NO_SIDE_INPUT));
+                                    stage.getName(),
+                                    OUTPUT_KIND_PARTITIONED,
+                                    node,
+                                    output,
+                                    NO_SIDE_INPUT));
         }
         return plan.stageIndex;
     }
@@ -239,12 +253,16 @@ final class Planner {
                 .summaries
                 .add(
                         new Summaries.Definition<>(
-                                consumer.nodeIndex, consumer.name, (KeyDefinition<?, Object>) sortKey));
+                                consumer.nodeIndex,
+                                consumer.name,
+                                (KeyDefinition<?, Object>) sortKey));
         return materializeNode(node);
     }
 
     private int addShuffleStage(StageBuilder stage, Node node, OutputFactory<?> output) {
-        return addStage(stage.buildStage(stage.getName(), OUTPUT_KIND_SHUFFLED, node, output, NO_SIDE_INPUT));
+        return addStage(
+                stage.buildStage(
+                        stage.getName(), OUTPUT_KIND_SHUFFLED, node, output, NO_SIDE_INPUT));
     }
 
     private int addStage(PlannedStage stage) {

@@ -46,13 +46,19 @@ final class StageBuilder {
         addName(node);
     }
 
-    /** Returns the name that the job gave to its last named operator here, or else the last name. */
+    /**
+     * Returns the name that the job gave to its last named operator here, or else the last name.
+     */
     String getName() {
         return lastUserName != null ? lastUserName : lastName;
     }
 
     PlannedStage buildStage(
-            String name, OutputKind kind, Node outputNode, OutputFactory<?> output, int sideInputIndex) {
+            String name,
+            OutputKind kind,
+            Node outputNode,
+            OutputFactory<?> output,
+            int sideInputIndex) {
         if (!outputNode.name.equals(lastName)) {
             stage.addOperatorNames(outputNode.name);
         }

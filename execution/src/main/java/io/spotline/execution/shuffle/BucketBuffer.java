@@ -72,7 +72,8 @@ public final class BucketBuffer {
     }
 
     public void appendEntry(int bucketIndex, EntryBuilder entry) {
-        appendRecord(bucketIndex, entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
+        appendRecord(
+                bucketIndex, entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
     }
 
     public void appendRecord(int bucketIndex, byte[] source, int offset, int length) {
@@ -99,7 +100,10 @@ public final class BucketBuffer {
             }
             for (Page page = firstPages[bucketIndex]; page != null; page = page.next) {
                 writer.appendRecords(
-                        bucketIndex, page.chunk, page.startOffset, page.position - page.startOffset);
+                        bucketIndex,
+                        page.chunk,
+                        page.startOffset,
+                        page.position - page.startOffset);
             }
         }
         runs.forEach(SegmentReader::checkFullyRead);
@@ -113,7 +117,10 @@ public final class BucketBuffer {
         // A multiple of the record's length wastes nothing if the next records are alike.
         int length = Math.max(1, pageBytes / recordLength) * recordLength;
         allocatedBytes += length + PAGE_OVERHEAD_BYTES;
-        Page page = length > CHUNK_BYTES / 8 ? new Page(new byte[length], 0, length) : allocatePage(length);
+        Page page =
+                length > CHUNK_BYTES / 8
+                        ? new Page(new byte[length], 0, length)
+                        : allocatePage(length);
         if (firstPages[bucketIndex] == null) {
             firstPages[bucketIndex] = page;
         } else {
@@ -144,7 +151,10 @@ public final class BucketBuffer {
         for (int bucketIndex = 0; bucketIndex < firstPages.length; bucketIndex++) {
             for (Page page = firstPages[bucketIndex]; page != null; page = page.next) {
                 spillFile.appendRecords(
-                        bucketIndex, page.chunk, page.startOffset, page.position - page.startOffset);
+                        bucketIndex,
+                        page.chunk,
+                        page.startOffset,
+                        page.position - page.startOffset);
             }
         }
         spillFile.endRun();

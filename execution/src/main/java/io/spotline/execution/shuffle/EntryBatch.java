@@ -152,7 +152,8 @@ final class EntryBatch {
         byte[] data = group.data;
         int left = (int) (leftReference & group.offsetMask);
         int right = (int) (rightReference & group.offsetMask);
-        int comparison = Long.compare(layout.readPrefix(data, left), layout.readPrefix(data, right));
+        int comparison =
+                Long.compare(layout.readPrefix(data, left), layout.readPrefix(data, right));
         return comparison != 0 ? comparison : layout.compareAfterPrefix(data, left, data, right);
     }
 
@@ -177,7 +178,9 @@ final class EntryBatch {
         long[] prefixes = buffers.prefixes;
         int count = entryCount;
         int endOffset = dataLength + length;
-        for (int offset = dataLength; offset < endOffset; offset = EntryLayout.findEnd(data, offset)) {
+        for (int offset = dataLength;
+                offset < endOffset;
+                offset = EntryLayout.findEnd(data, offset)) {
             if (count == references.length) {
                 references = Arrays.copyOf(references, count + count / 2);
                 prefixes = Arrays.copyOf(prefixes, references.length);

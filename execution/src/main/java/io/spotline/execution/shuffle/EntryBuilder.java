@@ -131,7 +131,12 @@ public final class EntryBuilder {
 
     int compareKeyBytes(byte[] other, int fromOffset, int toOffset) {
         return Arrays.compareUnsigned(
-                getBuffer(), CONTENT_OFFSET, CONTENT_OFFSET + keyLength, other, fromOffset, toOffset);
+                getBuffer(),
+                CONTENT_OFFSET,
+                CONTENT_OFFSET + keyLength,
+                other,
+                fromOffset,
+                toOffset);
     }
 
     private int findKeySlot(byte[] data, int endOffset) {

@@ -40,7 +40,7 @@ public record EntryLayout(boolean hasLongKey, boolean isHashed, boolean hasOrder
         }
         long word = Bytes.getLong(key, offset);
         if (length < Long.BYTES) {
-            word &= (1L << 8 * length) - 1;
+            word &= (1L << (8 * length)) - 1;
         }
         return Long.reverseBytes(word) ^ Long.MIN_VALUE;
     }
@@ -73,7 +73,9 @@ public record EntryLayout(boolean hasLongKey, boolean isHashed, boolean hasOrder
 
     /** Returns the offset of the key's encoding. A long key has that of the {@code Long} codec. */
     public int findKeyEncoding(byte[] data, int entryOffset) {
-        return hasLongKey ? findLongKey(data, entryOffset) : findKey(data, findBody(data, entryOffset));
+        return hasLongKey
+                ? findLongKey(data, entryOffset)
+                : findKey(data, findBody(data, entryOffset));
     }
 
     boolean hasEqualKeys(byte[] left, int leftOffset, byte[] right, int rightOffset) {
@@ -114,7 +116,9 @@ public record EntryLayout(boolean hasLongKey, boolean isHashed, boolean hasOrder
                 findValue(right, rightOffset));
     }
 
-    /** Compares padded arrays by word, which is faster than {@link Arrays#equals} for short keys. */
+    /**
+     * Compares padded arrays by word, which is faster than {@link Arrays#equals} for short keys.
+     */
     static boolean hasEqualBytes(
             byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         for (int index = 0; ; index += Long.BYTES) {

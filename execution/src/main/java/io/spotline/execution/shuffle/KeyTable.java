@@ -48,7 +48,8 @@ public final class KeyTable {
             if (offset + length + Bytes.PADDING_BYTES > keyBytes.length) {
                 keyBytes = Arrays.copyOf(keyBytes, 2 * (offset + length + Bytes.PADDING_BYTES));
             }
-            System.arraycopy(key.getBuffer(), EntryBuilder.CONTENT_OFFSET, keyBytes, offset, length);
+            System.arraycopy(
+                    key.getBuffer(), EntryBuilder.CONTENT_OFFSET, keyBytes, offset, length);
             keyOffsets[index + 1] = offset + length;
         }
         if (keyCount == keyWords.length) {

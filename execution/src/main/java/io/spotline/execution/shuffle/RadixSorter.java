@@ -76,7 +76,10 @@ final class RadixSorter {
     private static void repairInversions(long[] values, int count, int shift) {
         int index = 1;
         while (index < count) {
-            index = values[index] < values[index - 1] ? sortRun(values, count, shift, index) : index + 1;
+            index =
+                    values[index] < values[index - 1]
+                            ? sortRun(values, count, shift, index)
+                            : index + 1;
         }
     }
 

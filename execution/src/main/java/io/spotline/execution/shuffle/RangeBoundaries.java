@@ -52,7 +52,8 @@ public final class RangeBoundaries {
         if (hasLongKey) {
             return bucketsOfEqualKeys[index];
         }
-        int endIndex = prefix == Long.MAX_VALUE ? prefixes.length : countSmallerPrefixes(prefix + 1);
+        int endIndex =
+                prefix == Long.MAX_VALUE ? prefixes.length : countSmallerPrefixes(prefix + 1);
         while (index < endIndex) {
             int middleIndex = (index + endIndex) >>> 1;
             if (compareKey(entry, middleIndex) > 0) {

@@ -33,7 +33,9 @@ public final class SpillFile implements Closeable {
             throw context.recordIoFailure(exception);
         }
         long budgetBytes = context.getEnvironment().getMemoryBudgetBytes();
-        writer = new BlockWriter(channel, Compression.NONE, Math.clamp(budgetBytes >> 12, 1024, 64 << 10));
+        writer =
+                new BlockWriter(
+                        channel, Compression.NONE, Math.clamp(budgetBytes >> 12, 1024, 64 << 10));
         context.registerResource(this);
     }
 

@@ -40,7 +40,10 @@ public final class TaskContext {
     private @Nullable TaskAbortException firstFailure;
 
     public TaskContext(
-            Stage stage, TaskSpec task, TaskEnvironment environment, BroadcastCache broadcastCache) {
+            Stage stage,
+            TaskSpec task,
+            TaskEnvironment environment,
+            BroadcastCache broadcastCache) {
         this.stage = stage;
         this.task = task;
         this.environment = environment;

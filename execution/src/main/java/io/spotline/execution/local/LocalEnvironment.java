@@ -1,0 +1,66 @@
+package io.spotline.execution.local;
+
+import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.partition.Compression;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+
+/** The environment of one task of a {@link LocalRunner}. */
+record LocalEnvironment(
+        LocalRunner.Options options,
+        ObjectStore store,
+        IntFunction<List<MemorySegment>> sliceInput,
+        Path scratchDirectory,
+        Path outputFile,
+        AtomicBoolean hasFailed)
+        implements TaskEnvironment {
+
+    static InputStream openObject(ObjectStore store, InputSplit split, long offset)
+            throws IOException {
+        return store.openObject(
+                new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag()), offset);
+    }
+
+    @Override
+    public List<MemorySegment> getInputSegments(int inputIndex) {
+        return sliceInput.apply(inputIndex);
+    }
+
+    @Override
+    public InputStream openSource(InputSplit split, long offset) throws IOException {
+        return openObject(store, split, offset);
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return options.memoryBudgetBytes();
+    }
+
+    @Override
+    public Path getScratchDirectory() {
+        return scratchDirectory;
+    }
+
+    @Override
+    public Path getOutputFile() {
+        return outputFile;
+    }
+
+    @Override
+    public Compression getCompression() {
+        return options.compression();
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return hasFailed.get();
+    }
+}

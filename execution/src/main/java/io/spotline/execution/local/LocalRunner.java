@@ -1,0 +1,262 @@
+package io.spotline.execution.local;
+
+import io.spotline.api.Job;
+import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.partition.Compression;
+import io.spotline.execution.source.SplitPlanner;
+import io.spotline.protocol.StageLayouts;
+import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageLayout;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.storage.Globs;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageUris;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Runs the stages of a job one after another, each on a pool of threads. */
+public final class LocalRunner {
+    /** None of the options affects the output; {@code memoryBudgetBytes} is per task. */
+    public record Options(int threadCount, long memoryBudgetBytes, Compression compression) {
+        /** Returns one thread per processor, sharing half of the heap. */
+        public static Options createDefault() {
+            Runtime runtime = Runtime.getRuntime();
+            int threadCount = runtime.availableProcessors();
+            return new Options(
+                    threadCount, runtime.maxMemory() / 2 / threadCount, Compression.NONE);
+        }
+    }
+
+    /** A finished stage. Its partitions have their digests, sizes and compute times. */
+    public record StageResult(String name, List<PartitionInfo> partitions) {}
+
+    private final LoadedJob job;
+    private final Options options;
+    private final ObjectStore store;
+    private final ExecutorService executor;
+    private final Path outputDirectory;
+    private final Path scratchDirectory;
+    private final Map<Integer, StageOutput> outputsByStageIndex = new HashMap<>();
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+
+    private LocalRunner(LoadedJob job, Options options, Path outputDirectory) throws IOException {
+        this.job = job;
+        this.options = options;
+        this.outputDirectory = Files.createDirectories(outputDirectory);
+        this.scratchDirectory = Files.createTempDirectory(outputDirectory, "_scratch");
+        this.store = ObjectStores.createDefault();
+        this.executor = Executors.newFixedThreadPool(options.threadCount());
+    }
+
+    /** Loads {@code job} and runs it with the default options. */
+    public static List<StageResult> runJob(
+            Job job, Map<String, String> arguments, Path outputDirectory)
+            throws InvalidJobException, TaskFailedException, IOException, InterruptedException {
+        try (LoadedJob loadedJob = JobLoader.loadJob(job, arguments)) {
+            return runJob(loadedJob, Options.createDefault(), outputDirectory);
+        }
+    }
+
+    /**
+     * Writes each output to {@code outputDirectory/<outputName>}, which must not exist. Relative
+     * globs start at the working directory.
+     *
+     * @throws TaskFailedException for the first task that fails; it is not retried
+     */
+    public static List<StageResult> runJob(LoadedJob job, Options options, Path outputDirectory)
+            throws TaskFailedException, IOException, InterruptedException {
+        LocalRunner runner = new LocalRunner(job, options, outputDirectory);
+        try {
+            return runner.runStages();
+        } finally {
+            runner.releaseResources();
+        }
+    }
+
+    private List<StageResult> runStages()
+            throws TaskFailedException, IOException, InterruptedException {
+        List<Stage> stages = new ArrayList<>();
+        int[] remainingReadCounts = new int[job.getStageGraph().getStagesCount()];
+        for (Stage stage : job.getStageGraph().getStagesList()) {
+            stages.add(stage.hasSource() ? planSource(stage) : stage);
+            stage.getInputsList().forEach(input -> remainingReadCounts[input.getStageIndex()]++);
+            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
+                Files.createDirectory(outputDirectory.resolve(stage.getOutputName()));
+            }
+        }
+        List<StageResult> results = new ArrayList<>();
+        for (Stage stage : stages) {
+            results.add(new StageResult(stage.getName(), runStage(stage, results.size())));
+            for (StageInput input : stage.getInputsList()) {
+                if (--remainingReadCounts[input.getStageIndex()] == 0) {
+                    releaseOutput(input.getStageIndex());
+                }
+            }
+        }
+        return results;
+    }
+
+    private Stage planSource(Stage stage) throws IOException {
+        Source source = stage.getSource();
+        List<InputSplit> objects = new ArrayList<>();
+        if (!source.getGlob().isEmpty()) {
+            String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
+            for (ObjectInfo object : Globs.expandGlob(store, glob)) {
+                objects.add(
+                        InputSplit.newBuilder()
+                                .setUri(object.uri())
+                                .setObjectLength(object.length())
+                                .setEtag(object.etag())
+                                .build());
+            }
+            if (objects.isEmpty()) {
+                throw new FileNotFoundException("No file matches glob=" + glob);
+            }
+        }
+        Stage.Builder planned = stage.toBuilder();
+        planned.getSourceBuilder()
+                .addAllTasks(SplitPlanner.planTasks(source, objects, this::readPrefix));
+        return planned.build();
+    }
+
+    private byte[] readPrefix(InputSplit object, int byteCount) throws IOException {
+        try (InputStream input = LocalEnvironment.openObject(store, object, 0)) {
+            return input.readNBytes(byteCount);
+        }
+    }
+
+    private List<PartitionInfo> runStage(Stage stage, int stageIndex)
+            throws TaskFailedException, IOException, InterruptedException {
+        List<StageOutput> inputs =
+                stage.getInputsList().stream()
+                        .map(input -> getOutput(input.getStageIndex()))
+                        .toList();
+        List<InputShape> shapes = inputs.stream().map(StageOutput::getShape).toList();
+        StageLayout layout = StageLayouts.chooseLayout(stage, shapes);
+        List<Callable<PartitionInfo>> tasks = new ArrayList<>();
+        for (int index = 0; index < layout.getTaskCount(); index++) {
+            TaskSpec.Builder task =
+                    TaskSpec.newBuilder()
+                            .setKey(
+                                    PartitionKey.newBuilder()
+                                            .setStageIndex(stageIndex)
+                                            .setPartitionIndex(index))
+                            .setLayout(layout)
+                            .addAllInputs(
+                                    StageLayouts.computeInputRanges(
+                                            stage, shapes, layout.getTaskCount(), index));
+            if (stage.hasSource()) {
+                task.addAllSplits(stage.getSource().getTasks(index).getSplitsList());
+            }
+            Path file = getOutputFile(stage, layout, index);
+            tasks.add(() -> runTask(task.build(), inputs, file));
+        }
+        List<PartitionInfo> partitions = getResults(executor.invokeAll(tasks));
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
+            long rawBytes = partitions.stream().mapToLong(PartitionInfo::getRawBytes).sum();
+            StageOutput output = new StageOutput(new InputShape(layout, rawBytes));
+            outputsByStageIndex.put(stageIndex, output);
+            for (int index = 0; index < layout.getTaskCount(); index++) {
+                output.addPartition(getOutputFile(stage, layout, index));
+            }
+        }
+        return partitions;
+    }
+
+    private PartitionInfo runTask(TaskSpec task, List<StageOutput> inputs, Path file)
+            throws TaskFailedException {
+        LocalEnvironment environment =
+                new LocalEnvironment(
+                        options,
+                        store,
+                        index -> inputs.get(index).sliceRange(task.getInputs(index)),
+                        scratchDirectory,
+                        file,
+                        hasFailed);
+        long startNanos = System.nanoTime();
+        try {
+            return job.runTask(task, environment).toBuilder()
+                    .setComputeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos))
+                    .build();
+        } catch (TaskFailedException exception) {
+            hasFailed.set(true);
+            throw exception;
+        }
+    }
+
+    /** Throws the failure that cancelled the other tasks, if there is one. */
+    private static List<PartitionInfo> getResults(List<Future<PartitionInfo>> tasks)
+            throws TaskFailedException {
+        for (Future<PartitionInfo> task : tasks) {
+            if (task.state() == Future.State.FAILED) {
+                if (!(task.exceptionNow() instanceof TaskFailedException failure)) {
+                    throw new IllegalStateException(
+                            "A task failed unexpectedly", task.exceptionNow());
+                }
+                if (failure.getKind() != FailureKind.FAILURE_KIND_CANCELLED) {
+                    throw failure;
+                }
+            }
+        }
+        return tasks.stream().map(Future::resultNow).toList();
+    }
+
+    private Path getOutputFile(Stage stage, StageLayout layout, int partitionIndex) {
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
+            return scratchDirectory.resolve("partition-" + partitionIndex);
+        }
+        return outputDirectory.resolve(
+                OutputLayout.getFinalPath(
+                        stage.getOutputName(),
+                        stage.getFileSuffix(),
+                        partitionIndex,
+                        layout.getTaskCount()));
+    }
+
+    private StageOutput getOutput(int stageIndex) {
+        return Objects.requireNonNull(outputsByStageIndex.get(stageIndex));
+    }
+
+    private void releaseOutput(int stageIndex) {
+        job.releaseBroadcast(stageIndex);
+        getOutput(stageIndex).close();
+        outputsByStageIndex.remove(stageIndex);
+    }
+
+    private void releaseResources() throws IOException {
+        hasFailed.set(true);
+        executor.close();
+        List.copyOf(outputsByStageIndex.keySet()).forEach(this::releaseOutput);
+        try (store) {
+            store.deletePrefix(StorageUris.formatFileUri(scratchDirectory) + "/");
+        }
+    }
+}
