@@ -53,6 +53,7 @@ public final class LineReader implements Closeable {
         try {
             if (split.isFirst()) {
                 reader.skipByteOrderMark();
+                reader.rejectCarriageReturnLines();
             } else {
                 reader.skipPartialLine();
             }
@@ -71,10 +72,10 @@ public final class LineReader implements Closeable {
                 && readContinuationLine();
     }
 
-    /** Like {@link #readLine}, but skips empty lines. */
-    public boolean readNonEmptyLine() throws IOException {
+    /** Like {@link #readLine}, but skips blank lines. */
+    public boolean readNonBlankLine() throws IOException {
         while (readLine()) {
-            if (lineEnd > lineStart) {
+            if (!isBlank()) {
                 return true;
             }
         }
@@ -93,11 +94,21 @@ public final class LineReader implements Closeable {
                 return false;
             }
         }
-        lineStart = position;
-        lineEnd = end > position && buffer[end - 1] == '\r' ? end - 1 : end;
-        lineOffset = bufferOffset + position;
-        lineNumber++;
-        position = Math.min(end + 1, limit);
+        advanceLine(end);
+        return true;
+    }
+
+    /**
+     * A fast path of {@link #readContinuationLine} that validates the line in the same pass. It
+     * advances only if every byte of the next line is from {@code min} to {@code max}, which are
+     * printable ASCII characters. It may also decline such a line, so false proves nothing.
+     */
+    public boolean tryReadLineWithin(char min, char max) {
+        int end = ByteArrays.findByteOutside(buffer, position, limit, min, max);
+        if (end == limit || buffer[end] != LINE_FEED) {
+            return false;
+        }
+        advanceLine(end);
         return true;
     }
 
@@ -140,6 +151,14 @@ public final class LineReader implements Closeable {
         return lineEnd - lineStart;
     }
 
+    /** Returns whether the current line is empty or only spaces. Tabs count as content. */
+    public boolean isBlank() {
+        return lineEnd == lineStart
+                || (buffer[lineStart] == ' '
+                        && ByteArrays.findByteOutside(buffer, lineStart, lineEnd, ' ', ' ')
+                                == lineEnd);
+    }
+
     public boolean startsWith(char asciiCharacter) {
         return lineEnd > lineStart && buffer[lineStart] == asciiCharacter;
     }
@@ -175,12 +194,30 @@ public final class LineReader implements Closeable {
         input.close();
     }
 
+    /** Makes the bytes up to the line feed (or the end of the file) at {@code end} current. */
+    private void advanceLine(int end) {
+        lineStart = position;
+        lineEnd = end > position && buffer[end - 1] == '\r' ? end - 1 : end;
+        lineOffset = bufferOffset + position;
+        lineNumber++;
+        position = Math.min(end + 1, limit);
+    }
+
     private void skipByteOrderMark() throws IOException {
         int length = BYTE_ORDER_MARK.length;
         limit = input.readNBytes(buffer, 0, length);
         splitLength = input.getSplitLength();
         if (Arrays.equals(buffer, 0, limit, BYTE_ORDER_MARK, 0, length)) {
             position = length;
+        }
+    }
+
+    /** Such a file would otherwise pass for one line, such as a title or a comment. */
+    private void rejectCarriageReturnLines() throws IOException {
+        if (bufferLine(0) == limit
+                && ByteArrays.findByte(buffer, position, limit, (byte) '\r') < limit - 1) {
+            throw new MalformedRecordException(
+                    "line 1: lines end with CR; convert them to LF or CRLF");
         }
     }
 

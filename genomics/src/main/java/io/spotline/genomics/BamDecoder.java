@@ -1,77 +1,176 @@
 package io.spotline.genomics;
 
-import htsjdk.samtools.BAMRecordCodec;
-import htsjdk.samtools.SAMException;
-import htsjdk.samtools.SAMFileHeader;
-import htsjdk.samtools.SAMRecord;
-import htsjdk.samtools.SAMSequenceRecord;
-import htsjdk.samtools.TextTagCodec;
-import io.spotline.api.MalformedRecordException;
-import java.io.ByteArrayInputStream;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.api.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Converts binary alignments to their SAM values, with htsjdk. */
+/**
+ * Converts binary alignments to their SAM values. htsjdk's codec is several times slower and
+ * reorders tags (journal/input-splits.md); the tests use it as the reference encoder.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // BamScanner's slices are backed by an array.
 final class BamDecoder {
     private static final int QUALITY_OFFSET = 33;
+    private static final int MAX_QUALITY = 93;
+    private static final String CIGAR_OPERATIONS = "MIDNSHP=X";
+    private static final byte[] BASES = "=ACMGRSVTWYHKDBN".getBytes(US_ASCII);
 
-    private final BAMRecordCodec codec;
-    private final TextTagCodec tagCodec = new TextTagCodec();
-    private final StringBuilder tags = new StringBuilder();
+    private final List<String> contigs;
+    private final StringBuilder text = new StringBuilder();
+    private String cigar = "";
 
     BamDecoder(List<String> contigs) {
-        SAMFileHeader header = new SAMFileHeader();
-        try {
-            contigs.forEach(name -> header.addSequence(new SAMSequenceRecord(name, 0)));
-        } catch (SAMException | IllegalArgumentException exception) {
-            throw new MalformedRecordException("invalid BAM header: " + exception.getMessage());
-        }
-        this.codec = new BAMRecordCodec(header);
+        this.contigs = contigs;
     }
 
-    /** Throws an unchecked exception of htsjdk's for a corrupt record. */
-    @SuppressWarnings("ByteBufferBackingArray") // BamScanner's slices are backed by an array.
+    /**
+     * Decodes a little-endian record whose fixed fields {@link BamScanner} has validated. Throws an
+     * unchecked exception if the rest is corrupt.
+     */
     SamRecord decodeRecord(ByteBuffer bytes) {
-        codec.setInputStream(
-                new ByteArrayInputStream(bytes.array(), bytes.arrayOffset(), bytes.limit()));
-        SAMRecord record = codec.decode();
-        // For more than 65,535 operations, this moves the CIGAR out of the CG tag.
-        String cigar = record.getCigarString();
-        byte[] qualities = record.getBaseQualities();
-        for (int index = 0; index < qualities.length; index++) {
+        int contigIndex = bytes.position(Integer.BYTES).getInt();
+        int position = bytes.getInt();
+        int nameBytes = Byte.toUnsignedInt(bytes.get());
+        int mappingQuality = Byte.toUnsignedInt(bytes.get());
+        bytes.position(bytes.position() + Short.BYTES); // The index bin.
+        int operationCount = Short.toUnsignedInt(bytes.getShort());
+        int flags = Short.toUnsignedInt(bytes.getShort());
+        int baseCount = bytes.getInt();
+        int mateContigIndex = bytes.getInt();
+        int matePosition = bytes.getInt();
+        int templateLength = bytes.getInt();
+        String readName = decodeString(bytes, nameBytes - 1);
+        cigar = decodeCigar(bytes, operationCount);
+        byte[] bases = decodeBases(bytes, baseCount);
+        byte[] qualities = decodeQualities(bytes, baseCount);
+        String tags = decodeTags(bytes, baseCount);
+        return new SamRecord(
+                readName,
+                flags,
+                getContig(contigIndex),
+                position + 1,
+                mappingQuality,
+                cigar,
+                contigIndex >= 0 && mateContigIndex == contigIndex
+                        ? "="
+                        : getContig(mateContigIndex),
+                matePosition + 1,
+                templateLength,
+                bases,
+                qualities,
+                tags);
+    }
+
+    private String getContig(int contigIndex) {
+        return contigIndex < 0 ? "*" : contigs.get(contigIndex);
+    }
+
+    private static String decodeCigar(ByteBuffer bytes, int operationCount) {
+        StringBuilder operations = new StringBuilder();
+        for (int index = 0; index < operationCount; index++) {
+            int operation = bytes.getInt();
+            operations.append(operation >>> 4).append(CIGAR_OPERATIONS.charAt(operation & 0xF));
+        }
+        return operationCount == 0 ? "*" : operations.toString();
+    }
+
+    private static byte[] decodeBases(ByteBuffer bytes, int baseCount) {
+        byte[] packed = bytes.array();
+        int offset = bytes.arrayOffset() + bytes.position();
+        byte[] bases = new byte[baseCount];
+        for (int index = 0; index < baseCount / 2; index++) {
+            bases[2 * index] = BASES[(packed[offset + index] >> 4) & 0xF];
+            bases[2 * index + 1] = BASES[packed[offset + index] & 0xF];
+        }
+        if (baseCount % 2 == 1) {
+            bases[baseCount - 1] = BASES[(packed[offset + baseCount / 2] >> 4) & 0xF];
+        }
+        bytes.position(bytes.position() + (baseCount + 1) / 2);
+        return baseCount == 0 ? new byte[] {'*'} : bases;
+    }
+
+    private static byte[] decodeQualities(ByteBuffer bytes, int baseCount) {
+        byte[] qualities = new byte[baseCount];
+        bytes.get(qualities);
+        if (baseCount == 0 || qualities[0] == (byte) 0xFF) {
+            return new byte[] {'*'};
+        }
+        if (ByteArrays.findByteOutside(qualities, 0, baseCount, '\0', (char) MAX_QUALITY)
+                < baseCount) {
+            throw new IllegalArgumentException("a quality exceeds " + MAX_QUALITY);
+        }
+        for (int index = 0; index < baseCount; index++) {
             qualities[index] = (byte) (qualities[index] + QUALITY_OFFSET);
         }
-        boolean isMateOnSameContig =
-                record.getReferenceIndex() >= 0
-                        && record.getReferenceIndex().equals(record.getMateReferenceIndex());
-        return new SamRecord(
-                record.getReadName(),
-                record.getFlags(),
-                record.getReferenceName(),
-                record.getAlignmentStart(),
-                record.getMappingQuality(),
-                cigar,
-                isMateOnSameContig ? "=" : record.getMateReferenceName(),
-                record.getMateAlignmentStart(),
-                record.getInferredInsertSize(),
-                replaceEmpty(record.getReadBases()),
-                replaceEmpty(qualities),
-                formatTags(record));
+        return qualities;
     }
 
-    private String formatTags(SAMRecord record) {
-        tags.setLength(0);
-        for (SAMRecord.SAMTagAndValue tag : record.getAttributes()) {
-            if (tag.value.getClass().isArray()) {
-                // Only the library's formatter of whole lines knows an array's signedness.
-                return record.getSAMString().replace("\n", "").split("\t", 12)[11];
+    /** Also replaces a placeholder {@link #cigar}: over 65,535 operations are stored in tag CG. */
+    private String decodeTags(ByteBuffer bytes, int baseCount) {
+        text.setLength(0);
+        while (bytes.hasRemaining()) {
+            char first = (char) bytes.get();
+            char second = (char) bytes.get();
+            char type = (char) bytes.get();
+            if (first == 'C' && second == 'G' && type == 'B' && cigar.startsWith(baseCount + "S")) {
+                bytes.get();
+                cigar = decodeCigar(bytes, bytes.getInt());
+                continue;
             }
-            tags.append(tags.isEmpty() ? "" : "\t").append(tagCodec.encode(tag.tag, tag.value));
+            if (!text.isEmpty()) {
+                text.append('\t');
+            }
+            text.append(first).append(second).append(':');
+            appendTagValue(bytes, type);
         }
-        return tags.toString();
+        return text.toString();
     }
 
-    private static byte[] replaceEmpty(byte[] values) {
-        return values.length == 0 ? new byte[] {'*'} : values;
+    private void appendTagValue(ByteBuffer bytes, char type) {
+        switch (type) {
+            case 'A' -> text.append("A:").append((char) bytes.get());
+            case 'Z', 'H' -> {
+                int start = bytes.arrayOffset() + bytes.position();
+                int end =
+                        ByteArrays.findByte(
+                                bytes.array(), start, start + bytes.remaining(), (byte) 0);
+                text.append(type).append(':').append(decodeString(bytes, end - start));
+            }
+            case 'B' -> {
+                char elementType = (char) bytes.get();
+                text.append("B:").append(elementType);
+                for (long count = Integer.toUnsignedLong(bytes.getInt()); count > 0; count--) {
+                    text.append(',');
+                    appendNumber(bytes, elementType);
+                }
+            }
+            default -> {
+                text.append(type == 'f' ? "f:" : "i:");
+                appendNumber(bytes, type);
+            }
+        }
+    }
+
+    private void appendNumber(ByteBuffer bytes, char type) {
+        switch (type) {
+            case 'c' -> text.append(bytes.get());
+            case 'C' -> text.append(Byte.toUnsignedInt(bytes.get()));
+            case 's' -> text.append(bytes.getShort());
+            case 'S' -> text.append(Short.toUnsignedInt(bytes.getShort()));
+            case 'i' -> text.append(bytes.getInt());
+            case 'I' -> text.append(Integer.toUnsignedLong(bytes.getInt()));
+            case 'f' -> text.append(bytes.getFloat());
+            default -> throw new IllegalArgumentException("unknown tag type " + (int) type);
+        }
+    }
+
+    /** Decodes {@code length} bytes and skips their terminating NUL. */
+    private static String decodeString(ByteBuffer bytes, int length) {
+        int start = bytes.position();
+        bytes.position(start + length + 1);
+        return new String(bytes.array(), bytes.arrayOffset() + start, length, UTF_8);
     }
 }

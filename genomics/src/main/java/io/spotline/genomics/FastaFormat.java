@@ -76,7 +76,7 @@ public final class FastaFormat implements InputFormat<FastaRecord> {
 
         void requireFirstTitle() throws IOException {
             while (readSequenceLine()) {
-                if (lines.getLength() > 0) {
+                if (!lines.isBlank()) {
                     throw lines.createException("expected a FASTA title that starts with '>'");
                 }
             }

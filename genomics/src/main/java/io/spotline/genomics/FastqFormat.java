@@ -45,13 +45,13 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
                 return;
             }
             FastqParser parser = new FastqParser(lines, split);
-            while (lines.readNonEmptyLine()) {
+            while (lines.readNonBlankLine()) {
                 output.emit(parser.parseRecord());
             }
             // The next record's split skips whatever does not look like a four-line record.
             // Validating that record here proves that nothing is skipped.
             while (lines.readContinuationLine()) {
-                if (lines.getLength() > 0) {
+                if (!lines.isBlank()) {
                     parser.parseRecord();
                     return;
                 }

@@ -10,6 +10,9 @@ import java.util.Arrays;
 
 /** Parses and validates consecutive FASTQ records. */
 final class FastqParser {
+    private static final char MIN_QUALITY = '!';
+    private static final char MAX_QUALITY = '~';
+
     private final LineReader lines;
     private final boolean isFirstSplit;
     private final boolean allowsWrappedLines;
@@ -30,8 +33,11 @@ final class FastqParser {
                             + Sequences.describeByte(lines, lines.getStart()));
         }
         byte[] title = Arrays.copyOfRange(lines.getBuffer(), lines.getStart() + 1, lines.getEnd());
-        requireLine("bases");
-        byte[] bases = copyBases();
+        if (!lines.tryReadLineWithin('A', 'Z')) {
+            requireLine("bases");
+            validateBases();
+        }
+        byte[] bases = copyLine();
         requireLine("'+' line");
         if (!lines.startsWith('+')) {
             bases = readWrappedBases(bases);
@@ -39,14 +45,15 @@ final class FastqParser {
         if (lines.getLength() > 1 && !isTitleRepeated(title)) {
             throw createException("the text after '+' differs from the title");
         }
-        // The empty last line of an empty read is absent if the file has no final line feed.
-        if (!lines.readContinuationLine()) {
-            if (bases.length > 0) {
-                throw createException("the file ends before the qualities");
+        if (!lines.tryReadLineWithin(MIN_QUALITY, MAX_QUALITY)) {
+            // The empty last line of an empty read is absent if the file has no final line feed.
+            if (bases.length == 0 && lines.peekFirstByte(0) < 0) {
+                return new FastqRecord(title, bases, bases);
             }
-            return new FastqRecord(title, bases, bases);
+            requireLine("qualities");
+            validateQualities();
         }
-        byte[] qualities = copyQualities();
+        byte[] qualities = copyLine();
         if (qualities.length != bases.length) {
             qualities = readWrappedQualities(qualities, bases.length);
         }
@@ -62,7 +69,8 @@ final class FastqParser {
         ByteArrayOutputStream bases = new ByteArrayOutputStream();
         bases.writeBytes(firstLine);
         do {
-            bases.writeBytes(copyBases());
+            validateBases();
+            bases.writeBytes(copyLine());
             requireWrappingAllowed("expected a '+' line");
             if (bases.size() > LineReader.MAX_LINE_BYTES) {
                 throw createException(
@@ -82,7 +90,8 @@ final class FastqParser {
             if (lines.getLength() == 0 || !lines.readContinuationLine()) {
                 throw createException(mismatch);
             }
-            qualities.writeBytes(copyQualities());
+            validateQualities();
+            qualities.writeBytes(copyLine());
         }
         if (qualities.size() > baseCount) {
             throw createException(mismatch);
@@ -90,21 +99,25 @@ final class FastqParser {
         return qualities.toByteArray();
     }
 
-    private byte[] copyBases() {
+    private void validateBases() {
         int index = Sequences.findInvalidBase(lines.getBuffer(), lines.getStart(), lines.getEnd());
         if (index < lines.getEnd()) {
             throw createException("invalid base " + Sequences.describeByte(lines, index));
         }
-        return Arrays.copyOfRange(lines.getBuffer(), lines.getStart(), lines.getEnd());
     }
 
-    private byte[] copyQualities() {
+    private void validateQualities() {
         byte[] buffer = lines.getBuffer();
-        int index = ByteArrays.findByteOutside(buffer, lines.getStart(), lines.getEnd(), '!', '~');
+        int index =
+                ByteArrays.findByteOutside(
+                        buffer, lines.getStart(), lines.getEnd(), MIN_QUALITY, MAX_QUALITY);
         if (index < lines.getEnd()) {
             throw createException("invalid quality " + Sequences.describeByte(lines, index));
         }
-        return Arrays.copyOfRange(buffer, lines.getStart(), lines.getEnd());
+    }
+
+    private byte[] copyLine() {
+        return Arrays.copyOfRange(lines.getBuffer(), lines.getStart(), lines.getEnd());
     }
 
     private void requireLine(String expectedPart) throws IOException {

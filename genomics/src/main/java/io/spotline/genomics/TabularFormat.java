@@ -45,7 +45,7 @@ abstract class TabularFormat<T> implements InputFormat<T> {
             throws IOException {
         try (LineReader lines = LineReader.open(split)) {
             TabFields fields = new TabFields(lines);
-            while (lines.readNonEmptyLine()) {
+            while (lines.readNonBlankLine()) {
                 if (isHeaderLine(lines)) {
                     continue;
                 }

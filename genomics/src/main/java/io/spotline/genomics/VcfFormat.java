@@ -50,7 +50,7 @@ public final class VcfFormat extends TabularFormat<VcfRecord> {
     private static int readColumnCount(FileSplit file) throws IOException {
         try (LineReader lines = LineReader.open(file)) {
             TabFields fields = new TabFields(lines);
-            while (lines.readNonEmptyLine() && lines.startsWith('#')) {
+            while (lines.readNonBlankLine() && lines.startsWith('#')) {
                 int columnCount = fields.splitLine();
                 if (columnCount >= FIXED_COLUMN_COUNT && fields.decodeString(0).equals("#CHROM")) {
                     return columnCount;

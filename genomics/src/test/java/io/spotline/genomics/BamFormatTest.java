@@ -25,7 +25,7 @@ class BamFormatTest {
     private static final List<String> LINES =
             List.of(
                     "r1\t99\tchr1\t7\t60\t1S2M1I1M\t=\t9\t6\tACGTN\t@II!~\tRG:Z:a b\tNM:i:-300",
-                    "r2\t65\tchr2\t1\t0\t2M\tchr1\t5\t0\tAC\t*\tML:B:C,0,255",
+                    "r2\t65\tchr2\t1\t0\t2M\tchr1\t5\t0\tAC\t*\tXA:A:q\tXB:i:4000000000\tXC:i:60000\tXD:f:0.5\tXE:B:s,-1\tML:B:C,0,255",
                     "r3\t4\t*\t0\t0\t*\t*\t0\t0\t*\t*");
 
     @Test

@@ -108,7 +108,7 @@ class TextFormatsTest {
                         text,
                         "\uFEFF" + text,
                         text.replace("\n", "\r\n"),
-                        text + "\n\n",
+                        text + "\n  \n\n",
                         text.substring(0, text.length() - 1))) {
             byte[] bytes = variant.getBytes(UTF_8);
             for (int splitBytes = 1;
@@ -157,6 +157,7 @@ class TextFormatsTest {
     @Test
     void namesCauseOfBadRecord() {
         assertRejected(new FastqFormat(), ">a\nACGT\n", "line 1: FASTQ record 1: expected a title");
+        assertRejected(new FastaFormat(), ">a\rACGT\r", "lines end with CR");
         assertRejected(new FastaFormat(), "ACGT\n>a\n", "line 1: expected a FASTA title");
         assertRejected(new FastaFormat(), ">a\nAC1T\n", "line 2: invalid base '1' in column 3");
         assertRejected(

@@ -80,6 +80,9 @@ public final class CsvFormat<T> implements InputFormat<T> {
         int[] fieldIndexes = parser.findFieldIndexes(row.values);
         while (row.readRow()) {
             if (row.values.size() != columnCount) {
+                if (row.values.size() == 1 && row.values.getFirst().isBlank()) {
+                    continue;
+                }
                 throw row.createRowException(
                         "found %d columns, expected %d as in the header"
                                 .formatted(row.values.size(), columnCount));

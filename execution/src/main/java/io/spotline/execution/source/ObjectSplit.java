@@ -3,13 +3,13 @@ package io.spotline.execution.source;
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.SplitInputStream;
-import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
 
 /** A byte range of a stored object, as formats see it. */
-record ObjectSplit(InputSplit split, TaskEnvironment environment) implements FileSplit {
+record ObjectSplit(InputSplit split, StoredInput.Opener opener, long memoryBudgetBytes)
+        implements FileSplit {
     @Override
     public String getFileName() {
         return SourceReader.getFileName(split);
@@ -29,12 +29,13 @@ record ObjectSplit(InputSplit split, TaskEnvironment environment) implements Fil
     public FileSplit getWholeFile() {
         return new ObjectSplit(
                 split.toBuilder().setStartOffset(0).setEndOffset(split.getObjectLength()).build(),
-                environment);
+                opener,
+                memoryBudgetBytes);
     }
 
     @Override
     public SplitInputStream openContent() throws IOException {
-        StoredInput stored = new StoredInput(split, environment, split.getStartOffset());
+        StoredInput stored = new StoredInput(split, opener, split.getStartOffset());
         try {
             if (isWholeFile()) {
                 return openWholeFile(stored);
@@ -55,7 +56,7 @@ record ObjectSplit(InputSplit split, TaskEnvironment environment) implements Fil
         byte[] prefix = stored.peekBytes(Compression.SIGNATURE_BYTES);
         return switch (Compression.identifyCompression(prefix)) {
             case NONE -> openPlain(stored);
-            case GZIP -> new GzipContent(stored, length, environment.getMemoryBudgetBytes());
+            case GZIP -> new GzipContent(stored, length, memoryBudgetBytes);
             case BGZF -> new GzipContent(stored, length, /* memoryBudgetBytes= */ 0);
             case ZSTD -> new ZstdContent(stored);
         };
@@ -77,7 +78,7 @@ record ObjectSplit(InputSplit split, TaskEnvironment environment) implements Fil
             return new PlainContent(InputStream.nullInputStream(), split.getStartOffset(), 0);
         }
         long endOffset = split.getObjectLength();
-        try (StoredInput following = new StoredInput(split, environment, split.getEndOffset())) {
+        try (StoredInput following = new StoredInput(split, opener, split.getEndOffset())) {
             if (following.skipToBgzfHeader(endOffset)) {
                 endOffset = following.getOffset();
             }

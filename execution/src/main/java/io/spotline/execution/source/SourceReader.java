@@ -6,6 +6,8 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Reads the records of one split. */
 public final class SourceReader {
@@ -20,11 +22,34 @@ public final class SourceReader {
     public static <T> void readSplit(
             InputSplit split, InputFormat<T> format, TaskEnvironment environment, Emitter<T> output)
             throws IOException {
+        long memoryBudgetBytes = environment.getMemoryBudgetBytes();
+        readRecords(
+                new ObjectSplit(split, environment::openSource, memoryBudgetBytes), format, output);
+    }
+
+    /** Like {@link #readSplit}, for a whole local file that errors call {@code description}. */
+    public static <T> void readFile(
+            Path file, String description, InputFormat<T> format, Emitter<T> output)
+            throws IOException {
+        long length = Files.size(file);
+        InputSplit split =
+                InputSplit.newBuilder()
+                        .setUri(description)
+                        .setObjectLength(length)
+                        .setEndOffset(length)
+                        .build();
+        StoredInput.Opener opener = (_, _) -> Files.newInputStream(file);
+        readRecords(new ObjectSplit(split, opener, /* memoryBudgetBytes= */ 0), format, output);
+    }
+
+    private static <T> void readRecords(
+            ObjectSplit object, InputFormat<T> format, Emitter<T> output) throws IOException {
         try {
-            format.readRecords(new ObjectSplit(split, environment), output);
+            format.readRecords(object, output);
         } catch (MalformedRecordException exception) {
             MalformedRecordException located =
-                    new MalformedRecordException(split.getUri() + ": " + exception.getMessage());
+                    new MalformedRecordException(
+                            object.split().getUri() + ": " + exception.getMessage());
             located.setStackTrace(exception.getStackTrace());
             throw located;
         }

@@ -1,6 +1,5 @@
 package io.spotline.execution.source;
 
-import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.EOFException;
 import java.io.IOException;
@@ -14,17 +13,22 @@ import java.nio.ByteBuffer;
 final class StoredInput extends InputStream {
     private static final int SCAN_BYTES = 32 << 10;
 
+    @FunctionalInterface
+    interface Opener {
+        InputStream openStream(InputSplit object, long offset) throws IOException;
+    }
+
     private final PushbackInputStream input;
     private final InputSplit object;
     private long offset;
 
-    StoredInput(InputSplit object, TaskEnvironment environment, long offset) throws IOException {
+    StoredInput(InputSplit object, Opener opener, long offset) throws IOException {
         this.object = object;
         this.offset = offset;
         InputStream stored =
                 offset == object.getObjectLength()
                         ? InputStream.nullInputStream()
-                        : environment.openSource(object, offset);
+                        : opener.openStream(object, offset);
         this.input = new PushbackInputStream(stored, SCAN_BYTES);
     }
 

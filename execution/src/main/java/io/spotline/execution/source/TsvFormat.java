@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Tab-separated lines without quoting. Empty lines are skipped. Construction throws {@link
+ * Tab-separated lines without quoting. Blank lines are skipped. Construction throws {@link
  * IllegalArgumentException} unless the type is a record of scalars.
  */
 public final class TsvFormat<T> implements InputFormat<T> {
@@ -55,7 +55,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 fieldIndexes = parser.findFieldIndexes(columnNames);
             }
             TabFields fields = new TabFields(lines);
-            while (lines.readNonEmptyLine()) {
+            while (lines.readNonBlankLine()) {
                 int fieldCount = fields.splitLine();
                 if (fieldCount != columnNames.size()) {
                     throw lines.createException(

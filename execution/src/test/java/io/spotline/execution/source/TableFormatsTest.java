@@ -83,7 +83,7 @@ class TableFormatsTest {
 
     @Test
     void readsQuotedCsvByColumnName() throws IOException {
-        String text = "\uFEFF\"name\";sample_id\r\n\"a;\"\"b\"\"\nc\";1\r\n;2\r\n.;3\r\n\r\n";
+        String text = "\uFEFF\"name\";sample_id\r\n\"a;\"\"b\"\"\nc\";1\r\n;2\r\n.;3\r\n \r\n\r\n";
 
         assertThat(new InMemoryObject(text).readRecords(new CsvFormat<>(Sample.class, ';')))
                 .containsExactly(
