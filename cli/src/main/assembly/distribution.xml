@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- An installation: bin/ and lib/. The examples jar is a job jar, so it is not on the class path. -->
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>distribution</id>
+  <formats>
+    <format>dir</format>
+  </formats>
+  <includeBaseDirectory>false</includeBaseDirectory>
+  <files>
+    <file>
+      <source>../bin/spotline</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>../bin/find-jdk.sh</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
+    <file>
+      <source>target/spotline-cli-${project.version}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+      <destName>spotline.jar</destName>
+    </file>
+  </files>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>io.spotline:spotline-examples</include>
+      </includes>
+      <outputFileNameMapping>spotline-examples.jar</outputFileNameMapping>
+    </dependencySet>
+  </dependencySets>
+</assembly>

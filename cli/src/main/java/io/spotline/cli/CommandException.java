@@ -1,0 +1,19 @@
+package io.spotline.cli;
+
+import java.io.IOException;
+
+/** Ends a command with a message and an exit code, and without a stack trace. */
+public final class CommandException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final ExitCode exitCode;
+
+    public CommandException(ExitCode exitCode, String message) {
+        super(message);
+        this.exitCode = exitCode;
+    }
+
+    public ExitCode getExitCode() {
+        return exitCode;
+    }
+}

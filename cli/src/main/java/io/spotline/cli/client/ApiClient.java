@@ -1,0 +1,138 @@
+package io.spotline.cli.client;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.JobList;
+import io.spotline.protocol.message.JobLog;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.protocol.security.Credentials;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of the REST API. Refusals and timeouts are {@link CommandException}s. */
+public final class ApiClient implements AutoCloseable {
+    private static final long MIN_POLL_MILLIS = 100;
+    private static final long MAX_POLL_MILLIS = 2000;
+
+    /** The poll interval is the job's wall time divided by this. */
+    private static final int POLL_INTERVAL_DIVISOR = 100;
+
+    private final LeaderConnection connection;
+
+    /** A request fails when no leader has served it for {@code retryTimeout}. */
+    public ApiClient(
+            List<CoordinatorAddress> addresses, Credentials credentials, Duration retryTimeout) {
+        connection = new LeaderConnection(addresses, credentials, retryTimeout);
+    }
+
+    public static boolean isJobId(String text) {
+        return text.matches("\\p{XDigit}{16}");
+    }
+
+    public void uploadJar(Path jar, String jarSha256) throws IOException, InterruptedException {
+        connection.sendRequest("PUT", "/v1/jars/" + jarSha256, BodyPublishers.ofFile(jar));
+    }
+
+    /** The request's jar must have been uploaded. */
+    public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
+        return parseReply(sendMessage("POST", "/v1/jobs", request), JobReport.newBuilder()).build();
+    }
+
+    public JobReport getJob(String jobId) throws IOException, InterruptedException {
+        return getMessage(formatJobPath(jobId), JobReport.newBuilder()).build();
+    }
+
+    public JobList listJobs() throws IOException, InterruptedException {
+        return getMessage("/v1/jobs", JobList.newBuilder()).build();
+    }
+
+    public JobLog getJobLog(String jobId) throws IOException, InterruptedException {
+        return getMessage(formatJobPath(jobId) + "/logs", JobLog.newBuilder()).build();
+    }
+
+    public void cancelJob(String jobId) throws IOException, InterruptedException {
+        connection.sendRequest("POST", formatJobPath(jobId) + "/cancel", BodyPublishers.noBody());
+    }
+
+    public ClusterStatus getClusterStatus() throws IOException, InterruptedException {
+        return getMessage("/v1/cluster", ClusterStatus.newBuilder()).build();
+    }
+
+    public void setPrice(int pool, double price) throws IOException, InterruptedException {
+        sendMessage("PUT", "/v1/prices/" + pool, PriceChanged.newBuilder().setPrice(price).build());
+    }
+
+    public RevocationStatistics getStatistics() throws IOException, InterruptedException {
+        return getMessage("/v1/statistics", RevocationStatistics.newBuilder()).build();
+    }
+
+    public void setStatistics(RevocationStatistics statistics)
+            throws IOException, InterruptedException {
+        sendMessage("PUT", "/v1/statistics", statistics);
+    }
+
+    /**
+     * Passes the job's report to {@code listener} periodically, and returns the last one. Its state
+     * is terminal unless {@code timeout} expired.
+     */
+    public JobReport awaitJob(
+            String jobId, @Nullable Duration timeout, Consumer<JobReport> listener)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            JobReport report = getJob(jobId);
+            listener.accept(report);
+            boolean isExpired =
+                    timeout != null && System.nanoTime() - startNanos >= timeout.toNanos();
+            if (isExpired || JobStates.isTerminal(report.getState())) {
+                return report;
+            }
+            long intervalMillis = (long) (report.getWallSeconds() * 1000 / POLL_INTERVAL_DIVISOR);
+            Thread.sleep(Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS));
+        }
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    private String sendMessage(String method, String path, Message message)
+            throws IOException, InterruptedException {
+        String json = JsonFormat.printer().preservingProtoFieldNames().print(message);
+        return connection.sendRequest(method, path, BodyPublishers.ofString(json));
+    }
+
+    private <B extends Message.Builder> B getMessage(String path, B builder)
+            throws IOException, InterruptedException {
+        return parseReply(connection.sendRequest("GET", path, BodyPublishers.noBody()), builder);
+    }
+
+    private static <B extends Message.Builder> B parseReply(String json, B builder)
+            throws IOException {
+        JsonFormat.parser().ignoringUnknownFields().merge(json, builder);
+        return builder;
+    }
+
+    private static String formatJobPath(String jobId) throws CommandException {
+        if (!isJobId(jobId)) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "invalid job id '" + jobId + "'; expected 16 hexadecimal digits");
+        }
+        return "/v1/jobs/" + jobId;
+    }
+}

@@ -1,0 +1,76 @@
+package io.spotline.cli.client;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
+import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+
+/** A planned job with its jar. Submitting it twice yields the same job. */
+public record JobSubmission(Path jar, SubmitRequest request) {
+    /**
+     * Builds the job's graph in this process, and resolves relative paths against the working
+     * directory.
+     *
+     * @throws CommandException if the jar, the class or the graph is invalid
+     */
+    public static JobSubmission planJob(
+            Path jar,
+            String className,
+            Map<String, String> arguments,
+            String output,
+            JobOptions options)
+            throws IOException {
+        Path workingDirectory = Path.of("").toAbsolutePath();
+        StageGraph.Builder graph;
+        try (LoadedJob job = JobLoader.loadJob(jar, className, arguments)) {
+            graph = job.getStageGraph().toBuilder();
+        } catch (InvalidJobException e) {
+            throw new CommandException(ExitCode.REFUSED, String.valueOf(e.getMessage()));
+        }
+        for (Stage.Builder stage : graph.getStagesBuilderList()) {
+            String glob = stage.getSource().getGlob();
+            if (!glob.isEmpty()) {
+                stage.getSourceBuilder().setGlob(StorageUris.resolveGlob(glob, workingDirectory));
+            }
+        }
+        return new JobSubmission(
+                jar,
+                SubmitRequest.newBuilder()
+                        .setIdempotencyKey(UUID.randomUUID().toString())
+                        .setName(className.replaceFirst(".*[.$]", ""))
+                        .setJarSha256(MoreFiles.asByteSource(jar).hash(Hashing.sha256()).toString())
+                        .setClassName(className)
+                        .putAllArguments(arguments)
+                        .setGraph(graph)
+                        .setOutputUri(StorageUris.resolveUri(output, workingDirectory))
+                        .setOptions(options)
+                        .build());
+    }
+
+    public JobSubmission withName(String name) {
+        return new JobSubmission(jar, request.toBuilder().setName(name).build());
+    }
+
+    public JobSubmission withIdempotencyKey(String key) {
+        return new JobSubmission(jar, request.toBuilder().setIdempotencyKey(key).build());
+    }
+
+    /** Uploads the jar and submits the job. */
+    public JobReport submitJob(ApiClient client) throws IOException, InterruptedException {
+        client.uploadJar(jar, request.getJarSha256());
+        return client.submitJob(request);
+    }
+}

@@ -1,0 +1,175 @@
+package io.spotline.cli.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.ApiError;
+import io.spotline.protocol.security.Credentials;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Delivers requests to whichever coordinator leads. */
+final class LeaderConnection implements AutoCloseable {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final String PROBE_PATH = "/health";
+
+    private final List<CoordinatorAddress> addresses;
+    private final Credentials credentials;
+    private final Duration retryTimeout;
+    private final HttpClient httpClient;
+    private volatile CoordinatorAddress lastLeaderAddress;
+
+    LeaderConnection(
+            List<CoordinatorAddress> addresses, Credentials credentials, Duration retryTimeout) {
+        this.addresses = List.copyOf(addresses);
+        this.credentials = credentials;
+        this.retryTimeout = retryTimeout;
+        lastLeaderAddress = addresses.getFirst();
+        httpClient =
+                HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .proxy(HttpClient.Builder.NO_PROXY)
+                        .connectTimeout(PROBE_TIMEOUT)
+                        .sslContext(credentials.createSslContext())
+                        .build();
+    }
+
+    /**
+     * Returns the body of the leader's successful reply.
+     *
+     * @throws CommandException if the leader refuses, or none answers for {@code retryTimeout}
+     */
+    String sendRequest(String method, String path, BodyPublisher body)
+            throws IOException, InterruptedException {
+        Map<String, String> errorsByAddress = new TreeMap<>();
+        CoordinatorAddress address = lastLeaderAddress;
+        long firstFailureNanos = 0;
+        for (int attemptIndex = 0; ; attemptIndex++) {
+            CoordinatorAddress nextAddress =
+                    addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+            try {
+                HttpResponse<String> response = exchangeMessages(address, method, path, body);
+                if (response.statusCode() / 100 == 2) {
+                    lastLeaderAddress = address;
+                    return response.body();
+                }
+                ApiError error = parseError(response);
+                throwIfPermanent(response.statusCode(), error);
+                errorsByAddress.put(address.toString(), error.getMessage());
+                if (!error.getLeaderApiAddress().isEmpty()) {
+                    nextAddress = CoordinatorAddress.parseAddress(error.getLeaderApiAddress());
+                }
+            } catch (CommandException e) {
+                throw e;
+            } catch (IOException e) {
+                errorsByAddress.put(address.toString(), describeFailure(e));
+            }
+            if (attemptIndex == 0) {
+                firstFailureNanos = System.nanoTime();
+            } else if (System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        "no leader served the request for %d s: %s"
+                                .formatted(retryTimeout.toSeconds(), errorsByAddress));
+            } else {
+                Thread.sleep(RETRY_DELAY);
+            }
+            address = nextAddress;
+        }
+    }
+
+    /**
+     * A submission with a large input takes long, so requests have no timeout. Instead, a probe
+     * tells a coordinator that is working from one that is paused or cut off.
+     */
+    private HttpResponse<String> exchangeMessages(
+            CoordinatorAddress address, String method, String path, BodyPublisher body)
+            throws IOException, InterruptedException {
+        HttpRequest request = createRequest(address, path).method(method, body).build();
+        Future<HttpResponse<String>> reply = httpClient.sendAsync(request, BodyHandlers.ofString());
+        try {
+            while (true) {
+                try {
+                    return reply.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException _) {
+                    probeCoordinator(address, reply);
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } finally {
+            reply.cancel(true);
+        }
+    }
+
+    private void probeCoordinator(CoordinatorAddress address, Future<?> reply)
+            throws IOException, InterruptedException {
+        try {
+            HttpRequest probe = createRequest(address, PROBE_PATH).timeout(PROBE_TIMEOUT).build();
+            httpClient.send(probe, BodyHandlers.discarding());
+        } catch (IOException e) {
+            if (!reply.isDone()) {
+                throw e;
+            }
+        }
+    }
+
+    private HttpRequest.Builder createRequest(CoordinatorAddress address, String path) {
+        return HttpRequest.newBuilder(URI.create(address.getApiUrl() + path))
+                .header("Authorization", "Bearer " + credentials.getApiToken());
+    }
+
+    private static ApiError parseError(HttpResponse<String> response) {
+        ApiError.Builder error = ApiError.newBuilder();
+        try {
+            JsonFormat.parser().ignoringUnknownFields().merge(response.body(), error);
+        } catch (InvalidProtocolBufferException _) {
+            error.setMessage("HTTP status " + response.statusCode() + " from " + response.uri());
+        }
+        return error.build();
+    }
+
+    private void throwIfPermanent(int statusCode, ApiError error) throws CommandException {
+        if (statusCode == 401) {
+            throw new CommandException(
+                    ExitCode.UNAUTHORIZED,
+                    "the cluster rejected the credentials in " + credentials.getDirectory());
+        }
+        if (statusCode < 500 && !error.getCode().equals("not_leader")) {
+            throw new CommandException(ExitCode.REFUSED, error.getMessage());
+        }
+    }
+
+    private static String describeFailure(IOException failure) {
+        return switch (failure) {
+            case ConnectException _ -> "cannot connect";
+            case SSLHandshakeException _ ->
+                    "TLS handshake failed; check that the credentials belong to this cluster";
+            default -> failure.toString();
+        };
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+}

@@ -1,0 +1,107 @@
+package io.spotline.cli.cluster;
+
+import io.spotline.cli.display.Formats;
+import io.spotline.protocol.CoordinatorAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The processes that a {@link LocalCluster} starts. The default has no workers. */
+public final class ClusterConfig {
+    int coordinatorCount = 3;
+    int firstSlot;
+    int workerCount;
+    @Nullable String storeUri;
+    boolean usesDirectoryStore;
+    @Nullable RemoteGroup remoteGroup;
+    final List<String> storeArguments = new ArrayList<>();
+    final List<String> coordinatorArguments = new ArrayList<>();
+    final List<String> workerArguments = new ArrayList<>();
+    final List<String> workerJvmOptions = new ArrayList<>();
+    final Map<String, String> environment = new TreeMap<>();
+
+    /**
+     * Coordinators that run on several machines.
+     *
+     * @param localAddress the member that runs on this machine, if any
+     */
+    public record RemoteGroup(
+            List<CoordinatorAddress> addresses,
+            Path credentialsDirectory,
+            @Nullable CoordinatorAddress localAddress) {}
+
+    public ClusterConfig setCoordinatorCount(int count) {
+        if (!List.of(1, 3, 5).contains(count)) {
+            throw new IllegalArgumentException("coordinatorCount=" + count + " must be 1, 3 or 5");
+        }
+        coordinatorCount = count;
+        return this;
+    }
+
+    public ClusterConfig setWorkerSlots(int firstSlot, int workerCount) {
+        this.firstSlot = firstSlot;
+        this.workerCount = workerCount;
+        return this;
+    }
+
+    /** Uses an existing store instead of starting {@code spotline store}. */
+    public ClusterConfig setStoreUri(String storeUri) {
+        this.storeUri = storeUri;
+        return this;
+    }
+
+    /** Uses a directory inside the cluster's own instead of starting {@code spotline store}. */
+    public ClusterConfig useDirectoryStore() {
+        usesDirectoryStore = true;
+        return this;
+    }
+
+    /** Joins {@code group} instead of starting a store and a group of coordinators. */
+    public ClusterConfig setRemoteGroup(RemoteGroup group) {
+        remoteGroup = group;
+        return this;
+    }
+
+    /** Makes the workers expect the usual notice of 30 s, divided by {@code timeScale}. */
+    public ClusterConfig scaleNotice(double timeScale) {
+        return setDefaultWorkerArgument("--notice", Duration.ofNanos((long) (30e9 / timeScale)));
+    }
+
+    /** Sets a duration option of the workers, unless an argument has already set it. */
+    public ClusterConfig setDefaultWorkerArgument(String name, Duration value) {
+        if (workerArguments.stream().noneMatch(argument -> argument.startsWith(name))) {
+            workerArguments.add(name + "=" + Formats.formatDuration(value));
+        }
+        return this;
+    }
+
+    public ClusterConfig addStoreArgument(String argument) {
+        storeArguments.add(argument);
+        return this;
+    }
+
+    public ClusterConfig addCoordinatorArgument(String argument) {
+        coordinatorArguments.add(argument);
+        return this;
+    }
+
+    public ClusterConfig addWorkerArgument(String argument) {
+        workerArguments.add(argument);
+        return this;
+    }
+
+    public ClusterConfig addWorkerJvmOption(String option) {
+        workerJvmOptions.add(option);
+        return this;
+    }
+
+    /** Sets a variable for all processes. It is saved in the cluster's private directory. */
+    public ClusterConfig setEnvironmentVariable(String name, String value) {
+        environment.put(name, value);
+        return this;
+    }
+}

@@ -1,0 +1,79 @@
+package io.spotline.cli.cluster;
+
+import io.spotline.cli.client.ApiClient;
+import io.spotline.testbed.chaos.ChaosTarget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Applies the steps of a trace to the processes of a {@link LocalCluster}. */
+public final class LocalChaosTarget implements ChaosTarget {
+    /**
+     * The drivers of a group on several machines each ask for the leader. Without this delay before
+     * the kill, a late one would be told of the successor and kill that too.
+     */
+    private static final Duration LEADER_QUERY_WINDOW = Duration.ofMillis(300);
+
+    private final LocalCluster cluster;
+    private final ApiClient client;
+
+    public LocalChaosTarget(LocalCluster cluster, ApiClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    @Override
+    public void sendNotice(int slot) throws IOException {
+        cluster.getProcesses().terminateProcess(LocalCluster.getWorkerName(slot));
+    }
+
+    @Override
+    public void killWorker(int slot) throws IOException, InterruptedException {
+        cluster.revokeProcesses(List.of(LocalCluster.getWorkerName(slot)));
+    }
+
+    @Override
+    public void startWorker(int slot) throws IOException {
+        if (cluster.getProcesses().findProcess(LocalCluster.getWorkerName(slot)).isEmpty()) {
+            cluster.startWorker(slot);
+        }
+    }
+
+    @Override
+    public void pauseWorker(int slot) throws IOException, InterruptedException {
+        cluster.getProcesses().pauseProcess(LocalCluster.getWorkerName(slot));
+    }
+
+    @Override
+    public void resumeWorker(int slot) throws IOException, InterruptedException {
+        cluster.getProcesses().resumeProcess(LocalCluster.getWorkerName(slot));
+    }
+
+    @Override
+    public void setPrice(int pool, double price) throws IOException, InterruptedException {
+        client.setPrice(pool, price);
+    }
+
+    @Override
+    public OptionalInt killLeader() throws IOException, InterruptedException {
+        List<Integer> localIndexes = cluster.getLocalCoordinatorIndexes();
+        if (localIndexes.isEmpty()) {
+            return OptionalInt.empty();
+        }
+        int leaderIndex = cluster.findLeaderIndex(client);
+        if (!localIndexes.contains(leaderIndex)) {
+            return OptionalInt.empty();
+        }
+        if (localIndexes.size() < cluster.getCoordinatorAddresses().size()) {
+            Thread.sleep(LEADER_QUERY_WINDOW);
+        }
+        cluster.revokeProcesses(List.of(LocalCluster.getCoordinatorName(leaderIndex)));
+        return OptionalInt.of(leaderIndex);
+    }
+
+    @Override
+    public void startCoordinator(int coordinatorIndex) throws IOException {
+        cluster.startCoordinator(coordinatorIndex);
+    }
+}

@@ -1,0 +1,409 @@
+package io.spotline.cli.cluster;
+
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.client.ApiClient;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.S3Config;
+import io.spotline.testbed.trace.Trace;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store, coordinators and workers as separate processes of this machine.
+ *
+ * <p>Processes are named {@code store}, {@code coordinator-<index>} and {@code worker-<slot>}, and
+ * each has the disk {@code disks/<name>}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** The bucket of the cluster's own store. */
+    public static final String BUCKET_NAME = "spotline";
+
+    public static final String STORE_NAME = "store";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration START_POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Path directory;
+    private final ClusterDescriptor descriptor;
+    private final ProcessTable processes;
+    private final @Nullable Reaper reaper;
+    private @Nullable Path keptLogDirectory;
+    private boolean closed;
+
+    private LocalCluster(Path directory, ClusterDescriptor descriptor, @Nullable Reaper reaper)
+            throws IOException {
+        this.directory = directory;
+        this.descriptor = descriptor;
+        this.reaper = reaper;
+        processes = new ProcessTable(directory, reaper);
+    }
+
+    /**
+     * Starts a cluster in a new directory under {@code parentDirectory}. Its processes and files
+     * are removed by {@link #close}, or else when this process ends in any way.
+     */
+    public static LocalCluster startTemporaryCluster(Path parentDirectory, ClusterConfig config)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = createTemporaryCluster(parentDirectory, config);
+        try {
+            cluster.startProcesses(config);
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #startTemporaryCluster}, but {@link #startProcesses} is left to the caller. */
+    public static LocalCluster createTemporaryCluster(Path parentDirectory, ClusterConfig config)
+            throws IOException {
+        Path directory =
+                Files.createTempDirectory(Files.createDirectories(parentDirectory), "spotline-")
+                        .toAbsolutePath();
+        Reaper reaper = new Reaper(directory);
+        LocalCluster cluster = createCluster(directory, config, null, reaper);
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+        return cluster;
+    }
+
+    /**
+     * Starts a cluster that outlives this process. If {@code directory} holds a stopped cluster,
+     * its jobs and store are kept.
+     */
+    public static LocalCluster startPersistentCluster(Path directory, ClusterConfig config)
+            throws IOException, InterruptedException {
+        ClusterDescriptor previous = null;
+        if (isClusterDirectory(directory)) {
+            LocalCluster stoppedCluster = attachCluster(directory);
+            if (!stoppedCluster.processes.listRunningNames().isEmpty()) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "the cluster in %s is running; stop it with 'spotline cluster down'"
+                                .formatted(directory));
+            }
+            stoppedCluster.stopProcesses();
+            previous = stoppedCluster.descriptor;
+        } else if (!LocalFiles.listChildren(Files.createDirectories(directory)).isEmpty()) {
+            throw new CommandException(
+                    ExitCode.USAGE, directory + " is neither empty nor a cluster's directory");
+        }
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        LocalCluster cluster = createCluster(directory.toRealPath(), config, previous, null);
+        try {
+            cluster.startProcesses(config);
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.stopProcesses();
+            throw e;
+        }
+    }
+
+    /** Returns the cluster in {@code directory}, running or not. Closing it has no effect. */
+    public static LocalCluster attachCluster(Path directory) throws IOException {
+        if (!isClusterDirectory(directory)) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    ("no cluster in %s; start one with 'spotline cluster up', or pass"
+                                    + " --coordinators and --credentials")
+                            .formatted(directory));
+        }
+        return new LocalCluster(
+                directory.toRealPath(), ClusterDescriptor.readDescriptor(directory), null);
+    }
+
+    public static boolean isClusterDirectory(Path directory) {
+        return Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME));
+    }
+
+    public static String getWorkerName(int slot) {
+        return "worker-" + slot;
+    }
+
+    private static boolean isWorkerName(String name) {
+        return name.startsWith("worker-");
+    }
+
+    public static String getCoordinatorName(int coordinatorIndex) {
+        return "coordinator-" + coordinatorIndex;
+    }
+
+    private static LocalCluster createCluster(
+            Path directory,
+            ClusterConfig config,
+            @Nullable ClusterDescriptor previous,
+            @Nullable Reaper reaper)
+            throws IOException {
+        ClusterDescriptor descriptor =
+                ClusterDescriptor.createDescriptor(directory, config, previous);
+        descriptor.writeDescriptor(directory);
+        Path credentialsDirectory = Path.of(descriptor.credentialsDirectory());
+        if (config.remoteGroup == null && !Files.exists(credentialsDirectory)) {
+            Credentials.createBundle(credentialsDirectory);
+        }
+        Files.createDirectories(directory.resolve("tmp"));
+        return new LocalCluster(directory, descriptor, reaper);
+    }
+
+    /** Starts all processes and, unless the group is remote, waits until they have joined it. */
+    public void startProcesses(ClusterConfig config) throws IOException, InterruptedException {
+        if (descriptor.localStore() != null) {
+            startStore();
+        }
+        for (int coordinatorIndex : descriptor.localCoordinatorIndexes()) {
+            startCoordinator(coordinatorIndex);
+        }
+        for (int index = 0; index < config.workerCount; index++) {
+            startWorker(config.firstSlot + index);
+        }
+        if (config.remoteGroup == null) {
+            awaitStart(config.workerCount);
+        }
+    }
+
+    public void startStore() throws IOException {
+        ClusterDescriptor.LocalStore store = descriptor.localStore();
+        if (store == null) {
+            throw new IllegalStateException("the cluster uses the store " + descriptor.storeUri());
+        }
+        startProcess(
+                STORE_NAME,
+                List.of(
+                        "store",
+                        "--port=" + store.port(),
+                        "--bucket=" + BUCKET_NAME,
+                        "--request-log="
+                                + processes.getLogDirectory().resolve("store-requests.log")),
+                descriptor.storeArguments(),
+                List.of());
+    }
+
+    public void startCoordinator(int coordinatorIndex) throws IOException {
+        startProcess(
+                getCoordinatorName(coordinatorIndex),
+                List.of(
+                        "coordinator",
+                        "--address=" + getCoordinatorAddresses().get(coordinatorIndex),
+                        "--coordinators=" + formatCoordinatorAddresses(),
+                        "--credentials=" + descriptor.credentialsDirectory(),
+                        "--store=" + descriptor.storeUri()),
+                descriptor.coordinatorArguments(),
+                List.of());
+    }
+
+    public void startWorker(int slot) throws IOException {
+        startProcess(
+                getWorkerName(slot),
+                List.of(
+                        "worker",
+                        "--coordinators=" + formatCoordinatorAddresses(),
+                        "--credentials=" + descriptor.credentialsDirectory(),
+                        "--pool=" + slot % Trace.POOL_COUNT),
+                descriptor.workerArguments(),
+                descriptor.workerJvmOptions());
+    }
+
+    /** Kills the processes together. Their disks vanish at once and are freed in the background. */
+    public void revokeProcesses(List<String> names) throws IOException, InterruptedException {
+        processes.killProcesses(names);
+        for (String name : names) {
+            if (Files.exists(getDiskDirectory(name))) {
+                Path trashDirectory = Files.createTempDirectory(directory.resolve("tmp"), name);
+                Files.move(getDiskDirectory(name), trashDirectory.resolve(name));
+                Thread.ofPlatform().daemon().start(() -> deleteTrash(trashDirectory));
+            }
+        }
+    }
+
+    /** Kills all processes and deletes the workers' disks; replicated state stays. */
+    public void stopProcesses() throws IOException, InterruptedException {
+        List<String> names = processes.listNames();
+        processes.killProcesses(names);
+        processes.removeExitedProcesses();
+        for (String name : names) {
+            if (isWorkerName(name)) {
+                LocalFiles.deleteTree(getDiskDirectory(name));
+            }
+        }
+        LocalFiles.deleteTree(directory.resolve("tmp"));
+    }
+
+    /** Kills all processes and deletes all state, including the cluster's own store. */
+    public void deleteCluster() throws IOException, InterruptedException {
+        stopProcesses();
+        LocalFiles.deleteTree(directory);
+    }
+
+    public ApiClient createClient(Duration retryTimeout) throws IOException {
+        return new ApiClient(getCoordinatorAddresses(), loadCredentials(), retryTimeout);
+    }
+
+    public Credentials loadCredentials() throws IOException {
+        return Credentials.loadBundle(Path.of(descriptor.credentialsDirectory()));
+    }
+
+    /** Returns the settings that reach the cluster's own store, or else the standard ones. */
+    public S3Config getS3Config() {
+        ClusterDescriptor.LocalStore store = descriptor.localStore();
+        S3Config config = S3Config.createDefault();
+        return store == null ? config : config.withEndpoint(store.getEndpoint(), store.accessKey());
+    }
+
+    /** Returns the position of the leader in {@link #getCoordinatorAddresses}. */
+    public int findLeaderIndex(ApiClient client) throws IOException, InterruptedException {
+        ClusterStatus status = client.getClusterStatus();
+        for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
+            if (coordinator.getRole().equals("leader")) {
+                var address = CoordinatorAddress.parseAddress(coordinator.getApiAddress());
+                return getCoordinatorAddresses().indexOf(address);
+            }
+        }
+        throw new IOException("the status from " + status.getLeaderId() + " lists no leader");
+    }
+
+    public List<CoordinatorAddress> getCoordinatorAddresses() {
+        return descriptor.coordinatorAddresses();
+    }
+
+    List<Integer> getLocalCoordinatorIndexes() {
+        return descriptor.localCoordinatorIndexes();
+    }
+
+    public String formatCoordinatorAddresses() {
+        return getCoordinatorAddresses().stream()
+                .map(CoordinatorAddress::toString)
+                .collect(Collectors.joining(","));
+    }
+
+    public ProcessTable getProcesses() {
+        return processes;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public Path getFaultLogFile() {
+        return processes.getLogDirectory().resolve("faults.csv");
+    }
+
+    /** Returns the number of slots in which a worker was ever started. */
+    public int getWorkerSlotCount() throws IOException {
+        return (int) processes.listNames().stream().filter(LocalCluster::isWorkerName).count();
+    }
+
+    public Path getDiskDirectory(String processName) {
+        return directory.resolve("disks").resolve(processName);
+    }
+
+    /** Makes {@link #close} copy the logs to {@code destination}, unless that is null. */
+    public synchronized void keepLogs(@Nullable Path destination) throws IOException {
+        keptLogDirectory = destination == null ? null : Files.createDirectories(destination);
+    }
+
+    /** Deletes {@code otherDirectory} together with this temporary cluster. */
+    public void deleteOnClose(Path otherDirectory) throws IOException {
+        if (reaper == null) {
+            throw new IllegalStateException("the cluster in " + directory + " is not temporary");
+        }
+        reaper.addDirectory(otherDirectory);
+    }
+
+    /** Removes the processes and files of a temporary cluster. */
+    @Override
+    public synchronized void close() {
+        if (closed || reaper == null) {
+            return;
+        }
+        closed = true;
+        try (reaper) {
+            if (keptLogDirectory != null) {
+                for (Path log : LocalFiles.listChildren(processes.getLogDirectory())) {
+                    Files.copy(
+                            log,
+                            keptLogDirectory.resolve(log.getFileName()),
+                            StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void startProcess(
+            String name, List<String> arguments, List<String> options, List<String> jvmOptions)
+            throws IOException {
+        List<String> command = new ArrayList<>(List.of(Installation.getLauncher().toString()));
+        command.addAll(arguments);
+        command.add("--data-directory=" + getDiskDirectory(name));
+        command.addAll(options);
+        Map<String, String> environment = descriptor.createEnvironment();
+        environment.put("TMPDIR", directory.resolve("tmp").toString());
+        environment.put("SPOTLINE_JVM_OPTIONS", String.join(" ", jvmOptions));
+        processes.startProcess(name, command, environment);
+    }
+
+    private void awaitStart(int workerCount) throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(START_TIMEOUT);
+        String state = "";
+        try (ApiClient client = createClient(START_POLL_TIMEOUT)) {
+            while (Instant.now().isBefore(deadline)) {
+                processes.checkAllRunning();
+                try {
+                    ClusterStatus status = client.getClusterStatus();
+                    long memberCount =
+                            status.getCoordinatorsList().stream()
+                                    .filter(member -> member.getRole().matches("leader|follower"))
+                                    .count();
+                    if (status.getWorkersCount() >= workerCount
+                            && memberCount == getCoordinatorAddresses().size()
+                            && status.getStoreReachable()) {
+                        return;
+                    }
+                    state =
+                            "%d of %d workers and %d coordinators have joined; store reachable: %s"
+                                    .formatted(
+                                            status.getWorkersCount(),
+                                            workerCount,
+                                            memberCount,
+                                            status.getStoreReachable());
+                } catch (CommandException e) {
+                    state = String.valueOf(e.getMessage());
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+        throw new CommandException(
+                ExitCode.UNAVAILABLE,
+                "the cluster did not start in %d s: %s"
+                        .formatted(START_TIMEOUT.toSeconds(), state));
+    }
+
+    private static void deleteTrash(Path trashDirectory) {
+        try {
+            LocalFiles.deleteTree(trashDirectory);
+        } catch (IOException e) {
+            // Stopping the cluster deletes the same directory, possibly at this moment.
+            LOGGER.debug("Cannot delete {}", trashDirectory, e);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.display.Formats;
+import io.spotline.cli.display.Table;
+import io.spotline.cli.option.ConnectionOptions;
+import io.spotline.cli.option.OutputOptions;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.message.WorkerStatus;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Shows the store, the coordinators and the workers.")
+final class ClusterStatusCommand implements Callable<Integer> {
+    @Mixin private OutputOptions output = new OutputOptions();
+    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (ApiClient client = connection.createClient()) {
+            ClusterStatus status = client.getClusterStatus();
+            String store =
+                    "store %s is %s%n"
+                            .formatted(
+                                    status.getStoreUri(),
+                                    status.getStoreReachable() ? "reachable" : "unreachable");
+            output.printResult(
+                    status,
+                    String.join("\n", store, formatCoordinators(status), formatWorkers(status)));
+        }
+        return ExitCode.SUCCESS.getNumber();
+    }
+
+    private static String formatCoordinators(ClusterStatus status) {
+        Table table = new Table().addRow("COORDINATOR", "ADDRESS", "ROLE");
+        for (CoordinatorStatus member : status.getCoordinatorsList()) {
+            table.addRow(member.getCoordinatorId(), member.getApiAddress(), member.getRole());
+        }
+        return table.formatTable();
+    }
+
+    private static String formatWorkers(ClusterStatus status) {
+        Table table =
+                new Table().addRow("WORKER", "ADDRESS", "POOL", "TASKS", "STORED", "AGE", "STATE");
+        for (WorkerStatus worker : status.getWorkersList()) {
+            table.addRow(
+                    worker.getWorkerId(),
+                    worker.getAddress(),
+                    worker.getPool(),
+                    worker.getRunningTaskCount() + "/" + worker.getSlotCount(),
+                    Formats.formatBytes(worker.getStoredBytes()),
+                    Formats.formatSeconds(worker.getAgeSeconds()),
+                    worker.getDraining() ? "draining" : "up");
+        }
+        return table.formatTable();
+    }
+}

@@ -1,0 +1,106 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.cluster.ClusterConfig;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.display.Table;
+import io.spotline.cli.option.ClusterDirectoryOption;
+import io.spotline.cli.option.Converters;
+import io.spotline.cli.option.WorkerOptions;
+import io.spotline.coordinator.CoordinatorConfig;
+import io.spotline.storage.StorageUris;
+import io.spotline.testbed.trace.TraceGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description =
+                "Starts a store, coordinators and workers on this machine, in the background.")
+final class ClusterUpCommand implements Callable<Integer> {
+    @Mixin private ClusterDirectoryOption clusterOption = new ClusterDirectoryOption();
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Default: enough to use every core.")
+    private @Nullable Integer workerCount;
+
+    @Mixin private WorkerOptions workerOptions = new WorkerOptions();
+
+    @Option(names = "--coordinator-count", paramLabel = "N", description = "1, 3 (default) or 5.")
+    private int coordinatorCount = 3;
+
+    @Option(
+            names = "--min-workers",
+            paramLabel = "N",
+            converter = Converters.PositiveCount.class,
+            description = "Jobs stall below this many workers. Default: 1.")
+    private int minWorkerCount = CoordinatorConfig.DEFAULT_MIN_WORKER_COUNT;
+
+    @Option(
+            names = "--store",
+            paramLabel = "URI",
+            description =
+                    "A directory or s3://bucket/prefix for jars and checkpoints. Default: starts"
+                            + " 'spotline store' with the bucket s3://spotline.")
+    private @Nullable String store;
+
+    @Option(
+            names = "--store-option",
+            paramLabel = "OPTION",
+            description = "An option of 'spotline store', as in --store-option=--latency=20ms.")
+    private List<String> storeArguments = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        int count =
+                workerCount != null
+                        ? workerCount
+                        : workerOptions.computeWorkerCount(
+                                Runtime.getRuntime().availableProcessors());
+        if (count < 0 || count > TraceGenerator.SLOT_COUNT) {
+            throw new IllegalArgumentException(
+                    "--workers=" + count + " must be from 0 to " + TraceGenerator.SLOT_COUNT);
+        }
+        ClusterConfig config =
+                workerOptions
+                        .createConfig(0, count)
+                        .setCoordinatorCount(coordinatorCount)
+                        .addCoordinatorArgument("--min-workers=" + minWorkerCount);
+        storeArguments.forEach(config::addStoreArgument);
+        if (store != null) {
+            config.setStoreUri(StorageUris.resolveUri(store, Path.of("")));
+        }
+        LocalCluster cluster =
+                LocalCluster.startPersistentCluster(clusterOption.getDirectory(), config);
+        System.out.print(
+                new Table()
+                        .addRow("cluster", cluster.getDirectory())
+                        .addRow("coordinators", cluster.formatCoordinatorAddresses())
+                        .addRow(
+                                "workers",
+                                count
+                                        + " with "
+                                        + workerOptions.getCoreCount()
+                                        + " task slots each")
+                        .addRow(
+                                "store",
+                                store != null
+                                        ? store
+                                        : "s3://"
+                                                + LocalCluster.BUCKET_NAME
+                                                + " at "
+                                                + cluster.getS3Config().endpoint())
+                        .addRow("logs", cluster.getProcesses().getLogDirectory())
+                        .formatTable());
+        return ExitCode.SUCCESS.getNumber();
+    }
+}

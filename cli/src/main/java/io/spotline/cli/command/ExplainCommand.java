@@ -1,0 +1,21 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.display.JobFormats;
+import io.spotline.protocol.message.JobReport;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "explain",
+        description =
+                "Shows the policy's decisions for a job, with their inputs and expected gain.")
+final class ExplainCommand extends JobCommand {
+    @Override
+    ExitCode showJob(ApiClient client, String jobId) throws IOException, InterruptedException {
+        JobReport report = client.getJob(jobId);
+        output.printResult(report, JobFormats.formatDecisions(report));
+        return ExitCode.SUCCESS;
+    }
+}

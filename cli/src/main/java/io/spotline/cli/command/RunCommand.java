@@ -1,0 +1,75 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.client.JobSubmission;
+import io.spotline.cli.cluster.ClusterConfig;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.display.JobFormats;
+import io.spotline.cli.option.Converters;
+import io.spotline.cli.option.OutputOptions;
+import io.spotline.cli.option.SubmissionOptions;
+import io.spotline.cli.option.TemporaryClusterOptions;
+import io.spotline.cli.option.WaitOptions;
+import io.spotline.cli.option.WorkerOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "run", description = "Runs a job on a temporary cluster on this machine.")
+final class RunCommand implements Callable<Integer> {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    @Mixin private SubmissionOptions submissionOptions = new SubmissionOptions();
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            converter = Converters.PositiveCount.class,
+            description = "Default: enough to use every core.")
+    private @Nullable Integer workerCount;
+
+    @Mixin private WorkerOptions workerOptions = new WorkerOptions();
+    @Mixin private TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
+    @Mixin private WaitOptions waitOptions = new WaitOptions();
+    @Mixin private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        JobSubmission submission = submissionOptions.planJob();
+        int count =
+                workerCount != null
+                        ? workerCount
+                        : workerOptions.computeWorkerCount(
+                                Runtime.getRuntime().availableProcessors());
+        int minWorkerCount = submission.request().getOptions().getMinWorkerCount();
+        if (minWorkerCount > count) {
+            throw new IllegalArgumentException(
+                    "--min-workers=%d exceeds --workers=%d, so the job would never start"
+                            .formatted(minWorkerCount, count));
+        }
+        ClusterConfig config =
+                workerOptions.createConfig(0, count).setCoordinatorCount(1).useDirectoryStore();
+        try (LocalCluster cluster = clusterOptions.createCluster(config);
+                ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
+            cluster.startProcesses(config);
+            JobReport report = submission.submitJob(client);
+            if (!StorageUris.isS3Uri(report.getOutputUri())) {
+                long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
+                cluster.deleteOnClose(
+                        StorageUris.getPath(
+                                OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));
+            }
+            report = waitOptions.awaitJob(client, report.getJobId());
+            output.printResult(report, JobFormats.formatSummary(report));
+            return WaitOptions.getExitCode(report).getNumber();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.demo.DemoCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command tree. */
+@Command(
+        name = "spotline",
+        description = "Runs batch dataflow jobs on spot machines.",
+        mixinStandardHelpOptions = true,
+        versionProvider = SpotlineCommand.VersionProvider.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        subcommands = {
+            DemoCommand.class,
+            RunCommand.class,
+            ClusterCommand.class,
+            SubmitCommand.class,
+            StatusCommand.class,
+            JobsCommand.class,
+            CancelCommand.class,
+            LogsCommand.class,
+            ReportCommand.class,
+            ExplainCommand.class,
+            GetCommand.class,
+            PutCommand.class,
+            CredentialsCommand.class,
+            CoordinatorCommand.class,
+            WorkerCommand.class,
+            StoreCommand.class,
+            ChaosCommand.class,
+            TraceCommand.class,
+            TrainCommand.class
+        })
+public final class SpotlineCommand {
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"spotline " + getClass().getPackage().getImplementationVersion()};
+        }
+    }
+}

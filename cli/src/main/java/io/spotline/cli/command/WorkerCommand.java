@@ -1,0 +1,155 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.option.Converters;
+import io.spotline.cli.option.MemberOptions;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.worker.CloudProvider;
+import io.spotline.worker.Worker;
+import io.spotline.worker.WorkerConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "worker",
+        description =
+                "Runs one worker in the foreground. SIGTERM is a revocation notice: it drains and exits.")
+final class WorkerCommand implements Callable<Integer> {
+    @Mixin private MemberOptions member = new MemberOptions();
+
+    @Option(names = "--host", description = "The address to listen on. Default: 127.0.0.1.")
+    private @Nullable String bindHost;
+
+    @Option(names = "--port", description = "The port for peers. Default: a free one.")
+    private @Nullable Integer port;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The address that peers connect to. Default: --host.")
+    private @Nullable String advertisedHost;
+
+    @Option(
+            names = "--pool",
+            description =
+                    "Names the machines that tend to be revoked together, such as a type in a zone.")
+    private @Nullable String pool;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            converter = Converters.PositiveCount.class,
+            description = "Task slots. Default: all cores.")
+    private @Nullable Integer coreCount;
+
+    @SuppressWarnings("UnusedVariable") // The launcher reads it before the JVM starts.
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = Converters.HeapSize.class,
+            description =
+                    "The heap size. Default: 2g per core, within half of the machine's memory.")
+    private @Nullable String heapSize;
+
+    @Option(
+            names = "--memory-budget",
+            paramLabel = "SIZE",
+            converter = Converters.ByteSize.class,
+            description = "The heap that tasks use before they spill. Default: half.")
+    private @Nullable Long memoryBudgetBytes;
+
+    @Option(
+            names = "--fetch-budget",
+            paramLabel = "SIZE",
+            converter = Converters.ByteSize.class,
+            description = "Off-heap memory for fetched input. Default: a quarter of the heap size.")
+    private @Nullable Long fetchBudgetBytes;
+
+    @Option(
+            names = "--disk-budget",
+            paramLabel = "SIZE",
+            converter = Converters.ByteSize.class,
+            description = "The limit for partition files. Default: 80%% of the free space.")
+    private @Nullable Long diskBudgetBytes;
+
+    @Option(
+            names = "--notice",
+            paramLabel = "DURATION",
+            description = "The time from SIGTERM to the revocation. Default: 30s.")
+    private @Nullable Duration noticeDuration;
+
+    @Option(
+            names = "--leader-timeout",
+            paramLabel = "DURATION",
+            description = "Looks for another leader after this silence. Default: 3s.")
+    private @Nullable Duration leaderTimeout;
+
+    @Option(
+            names = "--peer-timeout",
+            paramLabel = "DURATION",
+            description = "A fetch from a peer fails after this silence. Default: 3s.")
+    private @Nullable Duration peerTimeout;
+
+    @Option(
+            names = "--cloud",
+            paramLabel = "aws|gcp|azure",
+            description = "Polls that cloud's metadata service for revocation notices.")
+    private @Nullable CloudProvider cloudProvider;
+
+    @Option(
+            names = "--loopback-tls",
+            description = "Also encrypts transfers between workers on this machine.")
+    private boolean isLoopbackTlsEnabled;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Worker worker = Worker.start(createConfig());
+        // The JVM runs on while a shutdown hook does, so the hook holds it until the drain ends.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(worker)));
+        return awaitExit(worker).getNumber();
+    }
+
+    private WorkerConfig createConfig() throws IOException {
+        WorkerConfig.Builder builder =
+                WorkerConfig.createBuilder(
+                        member.getCoordinatorAddresses().stream()
+                                .map(CoordinatorAddress::getWorkerEndpoint)
+                                .toList(),
+                        member.getDataDirectory(),
+                        Credentials.loadBundle(member.getCredentialsDirectory()));
+        Optional.ofNullable(bindHost).ifPresent(builder::setBindHost);
+        Optional.ofNullable(port).ifPresent(builder::setPort);
+        Optional.ofNullable(advertisedHost).ifPresent(builder::setAdvertisedHost);
+        Optional.ofNullable(pool).ifPresent(builder::setPool);
+        Optional.ofNullable(coreCount).ifPresent(builder::setSlotCount);
+        Optional.ofNullable(memoryBudgetBytes).ifPresent(builder::setMemoryBudgetBytes);
+        Optional.ofNullable(fetchBudgetBytes).ifPresent(builder::setFetchBudgetBytes);
+        Optional.ofNullable(diskBudgetBytes).ifPresent(builder::setDiskBudgetBytes);
+        Optional.ofNullable(noticeDuration).ifPresent(builder::setNoticeDuration);
+        Optional.ofNullable(leaderTimeout).ifPresent(builder::setLeaderTimeout);
+        Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
+        return builder.setCloudProvider(cloudProvider)
+                .setLoopbackTlsEnabled(isLoopbackTlsEnabled)
+                .buildConfig();
+    }
+
+    private static void drainAndHalt(Worker worker) {
+        worker.beginDrain();
+        try {
+            Runtime.getRuntime().halt(awaitExit(worker).getNumber());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static ExitCode awaitExit(Worker worker) throws InterruptedException {
+        return worker.awaitTermination() ? ExitCode.SUCCESS : ExitCode.ERROR;
+    }
+}

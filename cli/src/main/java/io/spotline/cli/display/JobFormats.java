@@ -1,0 +1,178 @@
+package io.spotline.cli.display;
+
+import static io.spotline.cli.display.Formats.formatBytes;
+import static io.spotline.cli.display.Formats.formatCount;
+import static io.spotline.cli.display.Formats.formatSeconds;
+
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PolicyDecision;
+import io.spotline.protocol.message.StageReport;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+
+/** Text forms of a {@link JobReport}. Results of several lines end with a line feed. */
+public final class JobFormats {
+    private static final int MAX_STAGE_NAME_LENGTH = 40;
+
+    private JobFormats() {}
+
+    /** Returns one line with the state, the elapsed time and the number of complete stages. */
+    public static String formatHeadline(JobReport report) {
+        return "job %s %s: %d of %d stages, %s, %d revocations, %d checkpoints"
+                .formatted(
+                        report.getJobId(),
+                        formatState(report),
+                        report.getStagesList().stream().filter(JobFormats::isComplete).count(),
+                        report.getStagesCount(),
+                        formatSeconds(report.getWallSeconds()),
+                        report.getRevocationCount(),
+                        report.getSavedCheckpointCount());
+    }
+
+    static String formatState(JobReport report) {
+        String reason = Formats.sanitizeText(report.getStallReason());
+        return report.getState() + (reason.isEmpty() ? "" : " (" + reason + ")");
+    }
+
+    /** Returns the job's accounting. */
+    public static String formatSummary(JobReport report) {
+        return new Table()
+                .addRow("job", report.getJobId() + " (" + report.getName() + ")")
+                .addRow("state", formatState(report))
+                .addRow("output", report.getOutputUri())
+                .addRow("policy", report.getPolicy())
+                .addRow("wall time", formatSeconds(report.getWallSeconds()))
+                .addRow("compute time", formatSeconds(report.getComputeSeconds()))
+                .addRow("  recomputed", formatSeconds(report.getRecomputedSeconds()))
+                .addRow("billed worker time", formatSeconds(report.getBilledWorkerSeconds()))
+                .addRow("  price-weighted", formatSeconds(report.getPriceWeightedWorkerSeconds()))
+                .addRow("revocations", report.getRevocationCount())
+                .addRow("leader changes", report.getLeaderChangeCount())
+                .addRow("saved checkpoints", report.getSavedCheckpointCount())
+                .addRow("uploaded", formatBytes(report.getUploadedBytes()))
+                .addRow("copied to peers", formatBytes(report.getCopiedBytes()))
+                .addRow(
+                        "partitions",
+                        "%d rebuilt, %d restored, %d corrupt on workers, %d corrupt in checkpoints"
+                                .formatted(
+                                        report.getRebuiltPartitionCount(),
+                                        report.getRestoredPartitionCount(),
+                                        report.getCorruptPartitionCount(),
+                                        report.getCorruptCheckpointPartitionCount()))
+                .formatTable();
+    }
+
+    /** Returns the progress and protection of {@code stages}. */
+    public static String formatProgress(List<StageReport> stages) {
+        Table table =
+                new Table().addRow("STAGE", "TASKS", "RUNNING", "REBUILT", "COPIES", "CHECKPOINT");
+        for (StageReport stage : stages) {
+            table.addRow(
+                    formatStageName(stage),
+                    stage.getTaskCount() == 0
+                            ? "-"
+                            : stage.getFinishedTaskCount() + "/" + stage.getTaskCount(),
+                    stage.getRunningTaskCount(),
+                    stage.getRebuiltTaskCount(),
+                    stage.getCopyCount(),
+                    stage.getCheckpointState());
+        }
+        return table.formatTable();
+    }
+
+    /** Returns the sizes, times and skew of each stage. */
+    public static String formatStageCosts(JobReport report) {
+        Table table = new Table();
+        table.addRow(
+                "STAGE",
+                "TASKS",
+                "RECORDS",
+                "STORED",
+                "SPILLED",
+                "COMPUTE",
+                "SLOWEST TASK",
+                "LARGEST PARTITION",
+                "REBUILT",
+                "CHECKPOINT");
+        for (StageReport stage : report.getStagesList()) {
+            table.addRow(
+                    formatStageName(stage),
+                    stage.getTaskCount(),
+                    formatCount(stage.getRecordCount()),
+                    formatBytes(stage.getStoredBytes()),
+                    formatBytes(stage.getSpilledBytes()),
+                    formatSeconds(stage.getComputeSeconds()),
+                    formatSeconds(stage.getMaxTaskSeconds())
+                            + " #"
+                            + stage.getSlowestPartitionIndex(),
+                    formatBytes(stage.getMaxPartitionBytes())
+                            + " #"
+                            + stage.getLargestPartitionIndex(),
+                    stage.getRebuiltTaskCount(),
+                    stage.getCheckpointState());
+        }
+        return table.formatTable();
+    }
+
+    /** Returns the cause, location and stack trace of the job's failure, or "" if it has none. */
+    public static String formatFailure(JobReport report) {
+        if (!report.hasFailure()) {
+            return "";
+        }
+        Failure failure = report.getFailure();
+        StringBuilder text = new StringBuilder("failure: " + failure.getMessage() + "\n");
+        appendField(text, "stage", failure.getStageName());
+        appendField(text, "operator", failure.getOperatorName());
+        appendField(text, "input", failure.getInput());
+        if (failure.getAttemptCount() > 0) {
+            appendField(text, "attempts", Integer.toString(failure.getAttemptCount()));
+        }
+        return Formats.sanitizeText(text + failure.getStackTrace().indent(2));
+    }
+
+    /** Returns each decision of the policy with its inputs and expected gain. */
+    public static String formatDecisions(JobReport report) {
+        StringBuilder text = new StringBuilder();
+        text.append(
+                "policy %s made %d decisions for job %s\n"
+                        .formatted(
+                                report.getPolicy(), report.getDecisionsCount(), report.getJobId()));
+        for (PolicyDecision decision : report.getDecisionsList()) {
+            text.append(
+                    "\n%s, %s, stages %s: %s\n"
+                            .formatted(
+                                    formatSeconds(decision.getTimeSeconds()),
+                                    decision.getKind(),
+                                    decision.getStageIndexesList(),
+                                    Formats.sanitizeText(decision.getDescription())));
+            Table table = new Table();
+            table.addRow("expected gain", formatSeconds(decision.getExpectedGainSeconds()));
+            new TreeMap<>(decision.getInputsMap())
+                    .forEach(
+                            (name, value) ->
+                                    table.addRow(name, String.format(Locale.ROOT, "%.4g", value)));
+            text.append(table.formatTable().indent(2));
+        }
+        return text.toString();
+    }
+
+    static boolean isComplete(StageReport stage) {
+        return stage.getTaskCount() > 0 && stage.getFinishedTaskCount() >= stage.getTaskCount();
+    }
+
+    static String formatStageName(StageReport stage) {
+        String name = Formats.sanitizeText(stage.getName());
+        if (name.length() > MAX_STAGE_NAME_LENGTH) {
+            name = name.substring(0, MAX_STAGE_NAME_LENGTH - 3) + "...";
+        }
+        return stage.getStageIndex() + " " + name;
+    }
+
+    private static void appendField(StringBuilder text, String name, String value) {
+        if (!value.isEmpty()) {
+            text.append("  ").append(name).append(": ").append(value).append('\n');
+        }
+    }
+}

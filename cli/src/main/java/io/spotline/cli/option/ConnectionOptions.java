@@ -1,0 +1,92 @@
+package io.spotline.cli.option;
+
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Selects the cluster that a client command talks to: a remote one, or else the local one. */
+public final class ConnectionOptions {
+    @Mixin private ClusterDirectoryOption clusterOption = new ClusterDirectoryOption();
+
+    @Option(
+            names = "--coordinators",
+            paramLabel = "HOST:PORT,...",
+            description = "The coordinators of a remote cluster. Default: $SPOTLINE_COORDINATORS.")
+    private @Nullable String coordinators;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "The remote cluster's credentials. Default: $SPOTLINE_CREDENTIALS.")
+    private @Nullable String credentials;
+
+    @Option(
+            names = "--api-timeout",
+            paramLabel = "DURATION",
+            description = "How long to retry while no coordinator leads. Default: 60s.")
+    private Duration retryTimeout = Duration.ofSeconds(60);
+
+    public ApiClient createClient() throws IOException {
+        return isRemote()
+                ? new ApiClient(
+                        getRemoteAddresses(),
+                        Credentials.loadBundle(getRemoteCredentialsDirectory()),
+                        retryTimeout)
+                : attachRunningCluster().createClient(retryTimeout);
+    }
+
+    /** Returns a store in which {@code s3://} URIs mean what they mean to the cluster. */
+    public ObjectStore createStore() throws IOException {
+        return isRemote() ? ObjectStores.createDefault() : clusterOption.createStore();
+    }
+
+    public boolean isRemote() {
+        if (coordinators != null && clusterOption.isExplicit()) {
+            throw new IllegalArgumentException("--cluster and --coordinators exclude each other");
+        }
+        return !clusterOption.isExplicit() && !getCoordinators().isEmpty();
+    }
+
+    public LocalCluster attachRunningCluster() throws IOException {
+        LocalCluster cluster = LocalCluster.attachCluster(clusterOption.getDirectory());
+        if (cluster.getProcesses().listRunningNames().isEmpty()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "the cluster in %s is stopped; start it with 'spotline cluster up'"
+                            .formatted(cluster.getDirectory()));
+        }
+        return cluster;
+    }
+
+    public List<CoordinatorAddress> getRemoteAddresses() {
+        return CoordinatorAddress.parseAddresses(getCoordinators());
+    }
+
+    public Path getRemoteCredentialsDirectory() {
+        String directory = getValue(credentials, "SPOTLINE_CREDENTIALS");
+        if (directory.isEmpty()) {
+            throw new IllegalArgumentException("--coordinators requires --credentials");
+        }
+        return Path.of(directory);
+    }
+
+    private String getCoordinators() {
+        return getValue(coordinators, "SPOTLINE_COORDINATORS");
+    }
+
+    private static String getValue(@Nullable String optionValue, String variableName) {
+        return optionValue != null ? optionValue : System.getenv().getOrDefault(variableName, "");
+    }
+}

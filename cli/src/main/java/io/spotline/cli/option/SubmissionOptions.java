@@ -1,0 +1,61 @@
+package io.spotline.cli.option;
+
+import io.spotline.cli.client.JobSubmission;
+import io.spotline.protocol.message.JobOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The job that {@code submit} and {@code run} execute. */
+public final class SubmissionOptions {
+    @Parameters(index = "0", paramLabel = "JAR", description = "The jar with the job's classes.")
+    private Path jar = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "CLASS", description = "The class that implements Job.")
+    private String className = "";
+
+    @Option(names = "--input", paramLabel = "URI", description = "Short for --arg input=URI.")
+    private @Nullable String input;
+
+    @Option(
+            names = "--output",
+            paramLabel = "URI",
+            required = true,
+            description = "A directory or s3://bucket/prefix that holds no output yet.")
+    private String output = "";
+
+    @Option(names = "--arg", paramLabel = "KEY=VALUE", description = "An argument of the job.")
+    private Map<String, String> arguments = new LinkedHashMap<>();
+
+    @Option(names = "--name", description = "The job's name. Default: the class name.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--min-workers",
+            paramLabel = "N",
+            converter = Converters.PositiveCount.class,
+            description = "The job stalls below this many workers. Default: the cluster's setting.")
+    private int minWorkerCount;
+
+    @Mixin private PolicyOption policyOption = new PolicyOption();
+
+    public JobSubmission planJob() throws IOException {
+        Map<String, String> allArguments = new LinkedHashMap<>(arguments);
+        if (input != null && allArguments.put("input", input) != null) {
+            throw new IllegalArgumentException("--input and --arg input=... exclude each other");
+        }
+        JobOptions options =
+                JobOptions.newBuilder()
+                        .setPolicy(policyOption.getPolicy().getName())
+                        .setMinWorkerCount(minWorkerCount)
+                        .build();
+        JobSubmission submission =
+                JobSubmission.planJob(jar, className, allArguments, output, options);
+        return name == null ? submission : submission.withName(name);
+    }
+}

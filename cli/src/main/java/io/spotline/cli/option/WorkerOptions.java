@@ -1,0 +1,77 @@
+package io.spotline.cli.option;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.spotline.cli.cluster.ClusterConfig;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The shape of the workers that a command starts on this machine. */
+public final class WorkerOptions {
+    private static final long MIN_HEAP_MIB = 256;
+    private static final long HEAP_MIB_PER_CORE = 2048;
+    private static final long MAX_HEAP_MIB = 30 << 10;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            converter = Converters.PositiveCount.class,
+            description = "Task slots per worker. Default: 1.")
+    private @Nullable Integer coreCount;
+
+    @Option(
+            names = "--worker-memory",
+            paramLabel = "SIZE",
+            converter = Converters.HeapSize.class,
+            description =
+                    "Heap per worker; tasks spill beyond half of it. Default: 2g per core, within"
+                            + " half of the machine's memory.")
+    private @Nullable String heapSize;
+
+    @Option(
+            names = "--worker-option",
+            paramLabel = "OPTION",
+            description = "An option of 'spotline worker', as in --worker-option=--disk-budget=9g.")
+    private List<String> workerArguments = new ArrayList<>();
+
+    @Option(
+            names = "--worker-jvm-option",
+            paramLabel = "FLAG",
+            description = "A JVM flag for the workers, without spaces.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    public int getCoreCount() {
+        return coreCount == null ? 1 : coreCount;
+    }
+
+    /** Returns the number of workers that occupies {@code totalCoreCount}, if memory allows. */
+    public int computeWorkerCount(int totalCoreCount) {
+        long maxWorkerCount = getUsableMemoryMib() / (2 * MIN_HEAP_MIB * getCoreCount());
+        return Math.clamp(maxWorkerCount, 1, Math.max(1, totalCoreCount / getCoreCount()));
+    }
+
+    /** Returns a configuration with {@code workerCount} such workers from {@code firstSlot}. */
+    public ClusterConfig createConfig(int firstSlot, int workerCount) {
+        long heapMib =
+                Math.clamp(
+                        getUsableMemoryMib() / Math.max(1, workerCount),
+                        MIN_HEAP_MIB,
+                        Math.min(MAX_HEAP_MIB, HEAP_MIB_PER_CORE * getCoreCount()));
+        ClusterConfig config =
+                new ClusterConfig()
+                        .setWorkerSlots(firstSlot, workerCount)
+                        .addWorkerArgument("--cores=" + getCoreCount())
+                        .addWorkerArgument(
+                                "--memory=" + (heapSize == null ? heapMib + "m" : heapSize));
+        workerArguments.forEach(config::addWorkerArgument);
+        jvmOptions.forEach(config::addWorkerJvmOption);
+        return config;
+    }
+
+    private static long getUsableMemoryMib() {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return (system.getTotalMemorySize() / 2) >> 20;
+    }
+}

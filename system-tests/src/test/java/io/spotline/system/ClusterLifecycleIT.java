@@ -1,0 +1,162 @@
+package io.spotline.system;
+
+import static io.spotline.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.cli.cluster.Installation;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.examples.WordCount;
+import io.spotline.storage.LocalFiles;
+import io.spotline.system.Launcher.RunningCommand;
+import io.spotline.system.jobs.SleepingJob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starting and stopping clusters from the command line. */
+class ClusterLifecycleIT {
+    @TempDir private Path directory;
+    private Launcher launcher;
+
+    @BeforeEach
+    void createLauncher() {
+        launcher = new Launcher(directory);
+    }
+
+    @AfterEach
+    void deleteCluster() throws Exception {
+        launcher.checkCommand("cluster", "down", "--delete");
+        assertThat(directory.resolve("cluster")).doesNotExist();
+    }
+
+    @Test
+    void keepsJobsAndStoreAcrossRestart() throws Exception {
+        launcher.runCommand("jobs").expectExitCode(5);
+        launcher.checkCommand("cluster", "up", "--workers=1");
+        launcher.runCommand("cluster", "up").expectExitCode(3);
+        Files.writeString(directory.resolve("words.txt"), "b a b\n");
+        launcher.checkCommand("put", "words.txt", "s3://spotline/input");
+        launcher.checkCommand("cluster", "down");
+        launcher.checkCommand("cluster", "up", "--workers=0");
+        String jobId =
+                launcher.checkCommand(
+                                "submit",
+                                Installation.getExamplesJar(),
+                                WordCount.class.getName(),
+                                "--input=s3://spotline/input/*.txt",
+                                "--output=s3://spotline/counts")
+                        .output()
+                        .strip();
+
+        launcher.checkCommand("cluster", "down");
+        launcher.runCommand("jobs").expectExitCode(5);
+        launcher.checkCommand("cluster", "up", "--workers=1");
+
+        launcher.checkCommand("status", jobId, "--wait");
+        launcher.checkCommand("get", jobId, "output");
+        assertThat(TestFiles.concatenateParts(directory.resolve("output")))
+                .isEqualTo("b\t2\na\t1\n");
+    }
+
+    @Test
+    void chaosRunsItsOwnSlotsAgainstRemoteCoordinators() throws Exception {
+        launcher.checkCommand("cluster", "up", "--workers=0", "--coordinator-count=1");
+        LocalCluster cluster = LocalCluster.attachCluster(directory.resolve("cluster"));
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                "time_s,event,target,value\n1,revoke,3,0\n1,revoke,10,0\n");
+
+        RunningCommand chaos =
+                launcher.startCommand(
+                        "chaos",
+                        "--trace=trace.csv",
+                        "--slots=10-11",
+                        "--fault-log=faults.csv",
+                        "--work-directory=work",
+                        "--coordinators=" + cluster.formatCoordinatorAddresses(),
+                        "--credentials=" + cluster.loadCredentials().getDirectory());
+        try (var client = cluster.createClient(Conditions.TIMEOUT)) {
+            waitUntil(
+                    "only the worker of slot 11, in pool 3, is left",
+                    () ->
+                            Files.readString(chaos.errorFile()).contains("the trace has ended")
+                                    && client.getClusterStatus().getWorkersList().stream()
+                                            .map(worker -> worker.getPool())
+                                            .toList()
+                                            .equals(List.of("3")));
+            assertThat(directory.resolve("faults.csv"))
+                    .content()
+                    .hasLineCount(2)
+                    .contains("revoke,10");
+        } finally {
+            chaos.process().destroy();
+        }
+        chaos.awaitResult();
+        assertThat(directory.resolve("work")).isEmptyDirectory();
+    }
+
+    @ParameterizedTest(name = "SIGKILL={0}")
+    @ValueSource(booleans = {false, true})
+    void temporaryClusterEndsWithItsLauncher(boolean isForced) throws Exception {
+        Path results = Files.createDirectory(directory.resolve("results"));
+        RunningCommand run =
+                launcher.startCommand(
+                        "run",
+                        TestFiles.createJobsJar(directory),
+                        SleepingJob.class.getName(),
+                        "--arg=count=1000",
+                        "--arg=millis=500",
+                        "--output=results/output",
+                        "--workers=1",
+                        "--work-directory=work");
+        List<ProcessHandle> children;
+        try {
+            waitUntil(
+                    "a task has written a part", () -> !LocalFiles.listChildren(results).isEmpty());
+            children = run.process().descendants().toList();
+        } finally {
+            if (isForced) {
+                run.process().destroyForcibly();
+            } else {
+                run.process().destroy();
+            }
+        }
+        run.awaitResult();
+
+        assertThat(children).hasSizeGreaterThanOrEqualTo(2);
+        // A process that nobody has reaped is alive, but has no command.
+        waitUntil(
+                "all processes have exited",
+                () -> children.stream().allMatch(child -> child.info().command().isEmpty()));
+        assertThat(directory.resolve("work")).isEmptyDirectory();
+        assertThat(results).isEmptyDirectory();
+    }
+
+    @Test
+    void leavesUnrelatedDirectoryAlone() throws Exception {
+        Path file = Files.createDirectory(directory.resolve("notes")).resolve("file");
+        Files.writeString(file, "keep");
+
+        launcher.runCommand("cluster", "up", "--cluster=notes").expectExitCode(2);
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=notes");
+
+        assertThat(TestFiles.listFiles(directory.resolve("notes"))).containsExactly(file);
+    }
+
+    @Test
+    void reportsProcessThatFailsToStart() throws Exception {
+        Launcher.Result result =
+                launcher.runCommand(
+                        "cluster", "up", "--workers=1", "--worker-option=--disk-budget=lots");
+
+        assertThat(result.expectExitCode(8).errors()).contains("worker-0", "'lots' is not a size");
+        LocalCluster cluster = LocalCluster.attachCluster(directory.resolve("cluster"));
+        assertThat(cluster.getProcesses().listRunningNames()).isEmpty();
+    }
+}

@@ -1,0 +1,232 @@
+package io.spotline.system;
+
+import static io.spotline.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.spotline.cli.cluster.Installation;
+import io.spotline.examples.WordCount;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.system.Launcher.Result;
+import io.spotline.system.jobs.ParseNumbersJob;
+import io.spotline.system.jobs.SleepingJob;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client commands, their messages and their exit codes, against one shared cluster. */
+class CommandsIT {
+    private static TestCluster cluster;
+
+    @TempDir private Path directory;
+    private Launcher launcher;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterDirectory) throws Exception {
+        cluster = new TestCluster(clusterDirectory, "commands");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createLauncher() throws Exception {
+        launcher = new Launcher(directory, cluster.processes.getDirectory());
+        Files.writeString(directory.resolve("words.txt"), "b a\r\nb");
+    }
+
+    @Test
+    void runsJobWithRelativePathsAndReportsOnIt() throws Exception {
+        Result result = submitWordCount("--output=out put", "--wait", "--json").expectExitCode(0);
+
+        JsonObject report = result.parseJson();
+        assertThat(report.get("state").getAsString()).isEqualTo(JobStates.COMPLETED);
+        assertThat(report.get("wall_seconds").getAsDouble()).isPositive();
+        assertThat(report.get("compute_seconds").getAsDouble()).isPositive();
+        assertThat(report.has("saved_checkpoint_count")).isTrue();
+        assertThat(result.errors()).contains("stage 0");
+        assertThat(TestFiles.concatenateParts(directory.resolve("out put")))
+                .isEqualTo("b\t2\na\t1\n");
+        String jobId = report.get("job_id").getAsString();
+        for (String command : List.of("status", "report", "explain")) {
+            assertThat(launcher.checkCommand(command, jobId).output()).contains(jobId);
+        }
+        assertThat(launcher.checkCommand("jobs").output()).contains(jobId);
+        assertThat(launcher.checkCommand("logs", jobId).output()).contains(JobStates.COMPLETED);
+    }
+
+    @Test
+    void returnsSameJobForSameIdempotencyKey() throws Exception {
+        Object[] options = {"--output=output", "--idempotency-key=night-1"};
+        String jobId = submitWordCount(options).expectExitCode(0).output().strip();
+        launcher.checkCommand("status", "--wait", jobId);
+
+        assertThat(submitWordCount(options).expectExitCode(0).output().strip()).isEqualTo(jobId);
+    }
+
+    @Test
+    void showsUserExceptionWithOperatorInputAndStackTrace() throws Exception {
+        Result result = parseNumbers("1\t10\n2\tten\n").expectExitCode(1);
+
+        assertThat(result.errors())
+                .contains("NumberFormatException", "\"ten\"", "operator: parse-text", "numbers.tsv")
+                .contains("at " + ParseNumbersJob.class.getName() + ".parseText")
+                .containsPattern("attempts: [1-9]\\n");
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    @Test
+    void namesFileAndLineOfMalformedRecord() throws Exception {
+        Result result = parseNumbers("1\t10\n2\t20\nthree\t30\n").expectExitCode(1);
+
+        assertThat(result.errors()).contains("numbers.tsv", "line 3", "three");
+    }
+
+    @Test
+    void refusesMissingInput() throws Exception {
+        Files.delete(directory.resolve("words.txt"));
+
+        assertThat(submitWordCount("--output=output").expectExitCode(3).errors())
+                .contains("words.txt")
+                .hasLineCount(1);
+    }
+
+    @Test
+    void refusesExistingOutputAndLeavesIt() throws Exception {
+        Path file = Files.createDirectory(directory.resolve("results")).resolve("notes");
+        Files.writeString(file, "keep");
+
+        assertThat(submitWordCount("--output=results").expectExitCode(3).errors())
+                .contains("results")
+                .hasLineCount(1);
+        assertThat(file).hasContent("keep");
+    }
+
+    @Test
+    void refusesBadJarAndUnknownClass() throws Exception {
+        Result badJar = launcher.runCommand("submit", "words.txt", "a.Job", "--output=output");
+        Result badClass =
+                launcher.runCommand("submit", cluster.jobsJar, "a.Job", "--output=output");
+
+        assertThat(badJar.expectExitCode(3).errors()).contains("words.txt").hasLineCount(1);
+        assertThat(badClass.expectExitCode(3).errors()).contains("a.Job").hasLineCount(1);
+    }
+
+    @Test
+    void refusesUnknownJob() throws Exception {
+        assertThat(launcher.runCommand("status", "0123456789abcdef").expectExitCode(3).errors())
+                .contains("0123456789abcdef");
+    }
+
+    @Test
+    void sharesSlotsWithLaterJobAndCancelsTheEarlierOne() throws Exception {
+        // Alone on the four slots, this job's single stage would take over eight minutes.
+        String longJobId =
+                launcher.checkCommand(
+                                "submit",
+                                cluster.jobsJar,
+                                SleepingJob.class.getName(),
+                                "--arg=count=1000",
+                                "--arg=millis=2000",
+                                "--output=long")
+                        .output()
+                        .strip();
+        cluster.awaitReport(
+                longJobId,
+                "it holds all slots",
+                job -> job.getStages(0).getRunningTaskCount() >= 4);
+
+        submitWordCount("--output=short", "--wait").expectExitCode(0);
+        assertThat(cluster.client.getJob(longJobId).getState()).isEqualTo(JobStates.RUNNING);
+        launcher.runCommand("status", longJobId, "--wait", "--timeout=100ms").expectExitCode(6);
+
+        launcher.checkCommand("cancel", longJobId);
+        launcher.runCommand("status", longJobId, "--wait").expectExitCode(4);
+        launcher.runCommand("get", longJobId, "copy").expectExitCode(3);
+        assertThat(directory.resolve("long")).doesNotExist();
+        waitUntil(
+                "the workers are idle",
+                () ->
+                        cluster.client.getClusterStatus().getWorkersList().stream()
+                                .mapToInt(WorkerStatus::getRunningTaskCount)
+                                .allMatch(count -> count == 0));
+    }
+
+    @Test
+    void apiAndStoreRejectRequestsWithoutCredentials() throws Exception {
+        for (CoordinatorAddress address : cluster.processes.getCoordinatorAddresses()) {
+            assertThat(getStatusCode(address.getApiUrl() + "/v1/jobs")).isEqualTo(401);
+        }
+        assertThat(getStatusCode(cluster.processes.getS3Config().endpoint() + "/spotline"))
+                .isEqualTo(403);
+    }
+
+    @Test
+    void clientNeedsThisClustersCredentials() throws Exception {
+        launcher.checkCommand("credentials", "create", "foreign");
+        String coordinators = "--coordinators=" + cluster.processes.formatCoordinatorAddresses();
+        Path ownCredentials = cluster.processes.loadCredentials().getDirectory();
+
+        launcher.checkCommand("jobs", coordinators, "--credentials", ownCredentials);
+        launcher.runCommand("jobs", coordinators, "--credentials=foreign").expectExitCode(9);
+    }
+
+    @Test
+    void secretsStayOutOfArgumentsAndLogs() throws Exception {
+        String[] secrets = {
+            cluster.processes.loadCredentials().getApiToken(),
+            cluster.processes.getS3Config().accessKey().secret()
+        };
+        var table = cluster.processes.getProcesses();
+        assertThat(table.listRunningNames()).hasSize(6);
+        for (String name : table.listRunningNames()) {
+            assertThat(table.findProcess(name).orElseThrow().info().commandLine().orElseThrow())
+                    .doesNotContain(secrets);
+        }
+        for (Path log : TestFiles.listFiles(table.getLogDirectory())) {
+            assertThat(log).content().doesNotContain(secrets);
+        }
+    }
+
+    private Result submitWordCount(Object... options) throws Exception {
+        Stream<Object> arguments =
+                Stream.of(
+                        "submit",
+                        Installation.getExamplesJar(),
+                        WordCount.class.getName(),
+                        "--input=words.txt");
+        return launcher.runCommand(Stream.concat(arguments, Stream.of(options)).toArray());
+    }
+
+    private Result parseNumbers(String content) throws Exception {
+        Files.writeString(directory.resolve("numbers.tsv"), content);
+        return launcher.runCommand(
+                "submit",
+                cluster.jobsJar,
+                ParseNumbersJob.class.getName(),
+                "--input=numbers.tsv",
+                "--output=output",
+                "--wait");
+    }
+
+    private static int getStatusCode(String url) throws Exception {
+        var connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
+        try {
+            return connection.getResponseCode();
+        } finally {
+            connection.disconnect();
+        }
+    }
+}

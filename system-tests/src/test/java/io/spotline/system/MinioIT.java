@@ -1,0 +1,90 @@
+package io.spotline.system;
+
+import static io.spotline.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.gson.JsonObject;
+import io.spotline.cli.cluster.FreePorts;
+import io.spotline.cli.cluster.Installation;
+import io.spotline.examples.nightly.GenerateReads;
+import io.spotline.examples.nightly.NightlyDigests;
+import io.spotline.examples.nightly.NightlyDigests.InputId;
+import io.spotline.examples.nightly.NightlyPipeline;
+import io.spotline.examples.nightly.Scale;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main path against an independent S3 server, set up by the standard AWS variables alone. */
+class MinioIT {
+    @TempDir private Path directory;
+
+    @Test
+    void runsNightlyPipelineWithCheckpoints() throws Exception {
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(":", -1))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "minio"))),
+                "minio is not on PATH");
+        GenerateReads.writeInputs(directory.resolve("input"), Scale.TINY.getPairCount(), 1, true);
+        String address = "127.0.0.1:" + FreePorts.findPorts(1);
+        Launcher launcher =
+                new Launcher(directory).setVariable("AWS_ENDPOINT_URL", "http://" + address);
+        Process minio = startMinio(address);
+        try {
+            waitUntil(
+                    "the input is uploaded",
+                    () ->
+                            launcher.runCommand("put", "input", "s3://genomes/input").exitCode()
+                                    == 0);
+            launcher.checkCommand("cluster", "up", "--workers=2", "--store=s3://genomes/cluster");
+            JsonObject report =
+                    launcher.checkCommand(
+                                    "submit",
+                                    Installation.getExamplesJar(),
+                                    NightlyPipeline.class.getName(),
+                                    "--input=s3://genomes/input",
+                                    "--output=s3://genomes/output",
+                                    "--policy=checkpoint-all",
+                                    "--wait",
+                                    "--json")
+                            .parseJson();
+            launcher.checkCommand("get", "s3://genomes/output", "output");
+
+            assertThat(report.get("saved_checkpoint_count").getAsInt()).isPositive();
+            assertThat(NightlyDigests.computeDigests(directory.resolve("output")))
+                    .isEqualTo(NightlyDigests.getExpectedDigests(new InputId(Scale.TINY, 1)));
+        } finally {
+            minio.destroyForcibly().waitFor();
+            launcher.checkCommand("cluster", "down", "--delete");
+        }
+    }
+
+    private Process startMinio(String address) throws Exception {
+        // MinIO treats a directory in its data directory as a bucket.
+        Files.createDirectories(directory.resolve("data/genomes"));
+        ProcessBuilder builder =
+                new ProcessBuilder(
+                                "minio",
+                                "server",
+                                "--quiet",
+                                "--certs-dir=certs",
+                                "--address=" + address,
+                                "data")
+                        .directory(directory.toFile())
+                        .redirectErrorStream(true)
+                        .redirectOutput(directory.resolve("minio.log").toFile());
+        builder.environment()
+                .putAll(
+                        Map.of(
+                                "MINIO_ROOT_USER", System.getenv("AWS_ACCESS_KEY_ID"),
+                                "MINIO_ROOT_PASSWORD", System.getenv("AWS_SECRET_ACCESS_KEY"),
+                                "MINIO_UPDATE", "off",
+                                "MINIO_BROWSER", "off",
+                                "MINIO_CALLHOME_ENABLE", "off"));
+        return builder.start();
+    }
+}

@@ -1,0 +1,157 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.client.JobSubmission;
+import io.spotline.cli.cluster.ClusterConfig;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputReader;
+import io.spotline.storage.S3Config;
+import io.spotline.system.jobs.GatedJob;
+import io.spotline.testbed.store.FaultClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A temporary cluster with a store, three coordinators and two workers, and clients for it. */
+final class TestCluster implements AutoCloseable {
+    static final int WORKER_COUNT = 2;
+    static final String OUTPUT_URI = "s3://" + LocalCluster.BUCKET_NAME + "/output";
+
+    final LocalCluster processes;
+    final ApiClient client;
+    final FaultClient storeFaults;
+    final ObjectStore store;
+    final Path jobsJar;
+    private final Path directory;
+    private final Path controlDirectory;
+
+    /** The process logs are kept in {@code target/cluster-logs/<name>}. */
+    TestCluster(Path directory, String name) throws Exception {
+        this.directory = directory;
+        controlDirectory = Files.createDirectory(directory.resolve("control"));
+        jobsJar = TestFiles.createJobsJar(directory);
+        processes =
+                LocalCluster.startTemporaryCluster(
+                        directory,
+                        new ClusterConfig()
+                                .setWorkerSlots(0, WORKER_COUNT)
+                                .addWorkerArgument("--cores=2")
+                                .addWorkerArgument("--memory=512m"));
+        processes.keepLogs(Path.of("target", "cluster-logs", name));
+        client = processes.createClient(Conditions.TIMEOUT);
+        S3Config s3Config = processes.getS3Config();
+        storeFaults = new FaultClient(s3Config.endpoint(), s3Config.accessKey());
+        store = ObjectStores.createStore(s3Config);
+    }
+
+    /** Submits a {@link GatedJob} that writes to {@link #OUTPUT_URI}, and returns its id. */
+    String submitGatedJob(String policy, int minWorkerCount, boolean isRandom) throws Exception {
+        Map<String, String> arguments =
+                Map.of("control", controlDirectory.toString(), "random", String.valueOf(isRandom));
+        JobOptions options =
+                JobOptions.newBuilder().setPolicy(policy).setMinWorkerCount(minWorkerCount).build();
+        return JobSubmission.planJob(
+                        jobsJar, GatedJob.class.getName(), arguments, OUTPUT_URI, options)
+                .submitJob(client)
+                .getJobId();
+    }
+
+    String submitGatedJob(String policy) throws Exception {
+        return submitGatedJob(policy, 0, false);
+    }
+
+    void holdStage(int stageIndex) throws Exception {
+        Files.createFile(controlDirectory.resolve("hold-" + stageIndex));
+    }
+
+    void releaseStage(int stageIndex) throws Exception {
+        Files.delete(controlDirectory.resolve("hold-" + stageIndex));
+    }
+
+    /** Lets the first task that reaches the held stage's gate pass. */
+    void releaseOneTask(int stageIndex) throws Exception {
+        Files.createFile(controlDirectory.resolve("pass-" + stageIndex));
+    }
+
+    /** Returns how many attempts of the stage have started, by the job's own record. */
+    long countAttempts(int stageIndex) throws Exception {
+        try (Stream<Path> files = Files.list(controlDirectory)) {
+            return files.filter(
+                            file -> file.getFileName().toString().startsWith("run-" + stageIndex))
+                    .count();
+        }
+    }
+
+    void awaitStageStart(int stageIndex) throws Exception {
+        Conditions.waitUntil("stage " + stageIndex + " runs", () -> countAttempts(stageIndex) > 0);
+    }
+
+    /** Returns the first report that satisfies {@code condition}; fails if the job ends first. */
+    JobReport awaitReport(String jobId, String description, Predicate<JobReport> condition)
+            throws Exception {
+        JobReport[] lastReport = new JobReport[1];
+        Conditions.waitUntil(
+                description,
+                () -> {
+                    lastReport[0] = client.getJob(jobId);
+                    return condition.test(lastReport[0])
+                            || JobStates.isTerminal(lastReport[0].getState());
+                });
+        assertThat(lastReport[0]).matches(condition, description);
+        return lastReport[0];
+    }
+
+    JobReport awaitState(String jobId, String state) throws Exception {
+        return awaitReport(jobId, "the job is " + state, job -> job.getState().equals(state));
+    }
+
+    /** Waits for a {@link GatedJob} to complete, and checks its output. */
+    JobReport awaitCorrectOutput(String jobId) throws Exception {
+        JobReport report = awaitState(jobId, JobStates.COMPLETED);
+        Path output = Files.createTempDirectory(directory, "output");
+        new OutputReader(store).downloadOutput(OUTPUT_URI, output);
+        assertThat(TestFiles.concatenateParts(output)).isEqualTo(GatedJob.computeExpectedOutput());
+        return report;
+    }
+
+    static List<String> listWorkerNames() {
+        return IntStream.range(0, WORKER_COUNT).mapToObj(LocalCluster::getWorkerName).toList();
+    }
+
+    void revokeWorkers() throws Exception {
+        processes.revokeProcesses(listWorkerNames());
+    }
+
+    /** Kills the leader and {@code otherNames} together, and returns the leader's index. */
+    int revokeLeader(List<String> otherNames) throws Exception {
+        int leaderIndex = processes.findLeaderIndex(client);
+        Stream<String> leaderName = Stream.of(LocalCluster.getCoordinatorName(leaderIndex));
+        processes.revokeProcesses(Stream.concat(leaderName, otherNames.stream()).toList());
+        return leaderIndex;
+    }
+
+    void startWorkers() throws Exception {
+        for (int slot = 0; slot < WORKER_COUNT; slot++) {
+            processes.startWorker(slot);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        storeFaults.close();
+        store.close();
+        processes.close();
+    }
+}

@@ -1,0 +1,60 @@
+package io.spotline.system;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+
+/** Reads directory trees, and packages the test jobs. */
+final class TestFiles {
+    private TestFiles() {}
+
+    static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    /** Returns the content of each part file, one character per byte, by relative path. */
+    static Map<String, String> readParts(Path directory) throws IOException {
+        Map<String, String> contents = new TreeMap<>();
+        for (Path file : listFiles(directory)) {
+            if (file.getFileName().toString().startsWith("part-")) {
+                contents.put(
+                        directory.relativize(file).toString(),
+                        Files.readString(file, StandardCharsets.ISO_8859_1));
+            }
+        }
+        return contents;
+    }
+
+    static String concatenateParts(Path directory) throws IOException {
+        return String.join("", readParts(directory).values());
+    }
+
+    /** Writes the package {@code jobs} to {@code jobs.jar} in {@code directory}. */
+    static Path createJobsJar(Path directory) throws IOException, URISyntaxException {
+        Path classes =
+                Path.of(
+                        TestFiles.class
+                                .getProtectionDomain()
+                                .getCodeSource()
+                                .getLocation()
+                                .toURI());
+        Path jar = directory.resolve("jobs.jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            for (Path file : listFiles(classes.resolve("io/spotline/system/jobs"))) {
+                output.putNextEntry(new JarEntry(classes.relativize(file).toString()));
+                Files.copy(file, output);
+            }
+        }
+        return jar;
+    }
+}
