@@ -36,6 +36,19 @@ public interface Dataset<T> {
     <K, V, R> Dataset<R> flatMapWithLookup(
             KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function);
 
+    /**
+     * Writes each record and a line feed to the standard input of {@code command}, and returns the
+     * lines of its standard output. One process handles each batch of a partition, and an empty
+     * partition starts none. Output counts only if its process exits with status 0.
+     *
+     * @param formatRecord may return several lines, which stay in one batch
+     */
+    Dataset<String> pipe(Command command, Function<? super T, String> formatRecord);
+
+    /** Like {@link #pipe(Command, Function)}, but parses each process's output as one file. */
+    <R> Dataset<R> pipe(
+            Command command, Function<? super T, String> formatRecord, InputFormat<R> format);
+
     /** Keeps each record with probability {@code fraction}; equal seeds keep the same records. */
     Dataset<T> sample(double fraction, long seed);
 
@@ -64,11 +77,20 @@ public interface Dataset<T> {
     Dataset<T> sortByLong(ToLongFunction<? super T> getKey);
 
     /** Writes one line per record to {@code <job output>/<outputName>/part-*}. */
-    void writeText(String outputName, Function<? super T, String> formatLine);
+    default void writeText(String outputName, Function<? super T, String> formatLine) {
+        writeText(outputName, formatLine, OutputOptions.DEFAULT);
+    }
+
+    void writeText(
+            String outputName, Function<? super T, String> formatLine, OutputOptions options);
 
     /**
      * Writes one tab-separated line per record to {@code <job output>/<outputName>/part-*}: one
      * column per component, {@code .} for null, and no header.
      */
-    void writeTsv(String outputName);
+    default void writeTsv(String outputName) {
+        writeTsv(outputName, OutputOptions.DEFAULT);
+    }
+
+    void writeTsv(String outputName, OutputOptions options);
 }

@@ -22,6 +22,18 @@ public interface Pipeline {
     /** Reads tab-separated lines without a header; columns map to components by position. */
     <T extends Record> Dataset<T> readTsv(String glob, Class<T> type);
 
+    /**
+     * Reads tab-separated lines after a header. Columns map to components by name, regardless of
+     * case and punctuation; other columns are ignored.
+     */
+    <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type);
+
+    /**
+     * Reads RFC 4180 files, with quoting, and maps columns as {@link #readTsvWithHeader} does. One
+     * task reads a whole file.
+     */
+    <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator);
+
     <T> Dataset<T> read(String glob, InputFormat<T> format);
 
     /**

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /** What the worker provides to one task attempt. */
 public interface TaskEnvironment {
@@ -29,6 +30,14 @@ public interface TaskEnvironment {
 
     /** Returns a directory for spill files, which the worker deletes after the attempt. */
     Path getScratchDirectory() throws IOException;
+
+    /**
+     * Returns a directory on the scratch directory's file system for files that outlive the
+     * attempt. Whoever creates a file there deletes it.
+     */
+    default Path getSharedScratchDirectory() throws IOException {
+        return Objects.requireNonNull(getScratchDirectory().toAbsolutePath().getParent());
+    }
 
     Path getOutputFile();
 

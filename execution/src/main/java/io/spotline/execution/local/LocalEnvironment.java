@@ -50,6 +50,11 @@ record LocalEnvironment(
     }
 
     @Override
+    public Path getSharedScratchDirectory() {
+        return scratchDirectory;
+    }
+
+    @Override
     public Path getOutputFile() {
         return outputFile;
     }

@@ -17,7 +17,7 @@ public record OperatorContext(TaskContext task, String name, int sideInputIndex)
     }
 
     /** Returns what {@code definition} derives from the side input, built once per worker. */
-    <T> T getSharedTable(Object definition, Supplier<T> buildTable) {
+    public <T> T getSharedTable(Object definition, Supplier<T> buildTable) {
         int stageIndex = task.getStage().getInputs(sideInputIndex).getStageIndex();
         return task.getBroadcastCache().getTable(stageIndex, definition, buildTable);
     }

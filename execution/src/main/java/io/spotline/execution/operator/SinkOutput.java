@@ -1,5 +1,6 @@
 package io.spotline.execution.operator;
 
+import io.spotline.api.OutputOptions;
 import io.spotline.execution.sink.LineFormat;
 import io.spotline.execution.sink.PartFileWriter;
 import io.spotline.execution.task.TaskContext;
@@ -13,13 +14,17 @@ public final class SinkOutput<T> extends Operator<T> {
     private final PartFileWriter<T> file;
     private long recordCount;
 
-    public SinkOutput(OperatorContext context, LineFormat<T> format) {
+    public SinkOutput(OperatorContext context, LineFormat<T> format, OutputOptions options) {
         this.context = context;
         TaskContext task = context.task();
         try {
             file =
                     task.registerResource(
-                            new PartFileWriter<>(task.getEnvironment().getOutputFile(), format));
+                            new PartFileWriter<>(
+                                    task.getEnvironment().getOutputFile(),
+                                    format,
+                                    options,
+                                    task.getPartitionIndex()));
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);
         }

@@ -74,7 +74,7 @@ public final class StageReaders {
     }
 
     /** Decodes plain records or, if there is a {@code layout}, the values of entries. */
-    static <T> void readInput(
+    public static <T> void readInput(
             TaskContext task,
             int inputIndex,
             Codec<T> codec,

@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.api.Dataset;
 import io.spotline.execution.codec.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,12 @@ final class Graph {
     private static final int MAX_NODE_COUNT = 1_000_000;
     private static final Pattern OUTPUT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Set<Class<?>> API_IMPLEMENTATIONS =
-            Set.of(Graph.class, GraphPipeline.class, GraphDataset.class, GraphKeyedDataset.class);
+            Set.of(
+                    Dataset.class,
+                    Graph.class,
+                    GraphPipeline.class,
+                    GraphDataset.class,
+                    GraphKeyedDataset.class);
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 

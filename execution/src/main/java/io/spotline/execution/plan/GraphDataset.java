@@ -1,9 +1,12 @@
 package io.spotline.execution.plan;
 
+import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.FlatMapFunction;
+import io.spotline.api.InputFormat;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.LookupFunction;
+import io.spotline.api.OutputOptions;
 import io.spotline.api.PartitionProcessor;
 import io.spotline.execution.operator.Aggregation;
 import io.spotline.execution.operator.BroadcastOperators;
@@ -12,7 +15,13 @@ import io.spotline.execution.operator.NarrowOperators;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.SinkOutput;
+import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.pipe.OutputLinesFormat;
+import io.spotline.execution.pipe.PipeOperator;
+import io.spotline.execution.pipe.SideFiles;
 import io.spotline.execution.sink.LineFormat;
+import io.spotline.protocol.message.Source;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -92,6 +101,38 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
+    public Dataset<String> pipe(Command command, Function<? super T, String> formatRecord) {
+        return pipe(command, formatRecord, new OutputLinesFormat());
+    }
+
+    @Override
+    public <R> Dataset<R> pipe(
+            Command command, Function<? super T, String> formatRecord, InputFormat<R> format) {
+        OperatorFactory<T, R> factory =
+                (context, output) ->
+                        new PipeOperator<>(context, command, formatRecord, format, output);
+        List<Node> parents = new ArrayList<>(List.of(node));
+        Dataset<SideFiles.Chunk> sideFiles = null;
+        for (String glob : command.sideFileGlobs()) {
+            Source source = Source.newBuilder().setGlob(glob).build();
+            StageReader<SideFiles.Chunk> reader = SideFiles::readChunks;
+            Dataset<SideFiles.Chunk> chunks =
+                    graph.addDataset(
+                            "side files",
+                            new Operation.Read(source, reader),
+                            SideFiles.Chunk.class,
+                            List.of(),
+                            glob);
+            sideFiles = sideFiles == null ? chunks : sideFiles.union(chunks);
+        }
+        if (sideFiles instanceof GraphDataset<SideFiles.Chunk> dataset) {
+            parents.add(dataset.node);
+        }
+        return graph.addDataset(
+                "pipe", new Operation.Narrow(factory), format.getRecordType(), parents, command);
+    }
+
+    @Override
     public Dataset<T> sample(double fraction, long seed) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new IllegalArgumentException("fraction=" + fraction + " is not between 0 and 1");
@@ -147,13 +188,14 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
-    public void writeText(String outputName, Function<? super T, String> formatLine) {
-        addSink("writeText", outputName, ".txt", LineFormat.createTextFormat(formatLine));
+    public void writeText(
+            String outputName, Function<? super T, String> formatLine, OutputOptions options) {
+        addSink("writeText", outputName, ".txt", LineFormat.createTextFormat(formatLine), options);
     }
 
     @Override
-    public void writeTsv(String outputName) {
-        addSink("writeTsv", outputName, ".tsv", LineFormat.createTsvFormat(type));
+    public void writeTsv(String outputName, OutputOptions options) {
+        addSink("writeTsv", outputName, ".tsv", LineFormat.createTsvFormat(type), options);
     }
 
     <K> GraphKeyedDataset<K, T> addShuffle(String kind, KeyDefinition<K, T> key) {
@@ -194,10 +236,16 @@ final class GraphDataset<T> implements Dataset<T> {
                 "sortBy", new Operation.Sort(key), type, List.of(node), key.keyType());
     }
 
-    private void addSink(String kind, String outputName, String fileSuffix, LineFormat<T> format) {
+    private void addSink(
+            String kind,
+            String outputName,
+            String extension,
+            LineFormat<T> format,
+            OutputOptions options) {
         graph.reserveOutputName(outputName);
-        OutputFactory<T> factory = context -> new SinkOutput<>(context, format);
-        Operation write = new Operation.Write(outputName, fileSuffix, factory);
-        graph.addNode(kind, write, type, List.of(node), outputName);
+        OutputFactory<T> factory = context -> new SinkOutput<>(context, format, options);
+        Operation write =
+                new Operation.Write(outputName, options.getFileSuffix(extension), factory);
+        graph.addNode(kind, write, type, List.of(node), outputName, options);
     }
 }

@@ -6,6 +6,7 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.source.CsvFormat;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
 import io.spotline.protocol.message.Source;
@@ -48,6 +49,16 @@ final class GraphPipeline implements Pipeline {
     @Override
     public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
         return read(glob, new TsvFormat<>(type));
+    }
+
+    @Override
+    public <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type) {
+        return read(glob, TsvFormat.createHeaderFormat(type));
+    }
+
+    @Override
+    public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator) {
+        return read(glob, new CsvFormat<>(type, separator));
     }
 
     @Override

@@ -23,11 +23,6 @@ public final class PartFileWriter<T> implements Closeable {
     private final OutputStream content;
     private long recordCount;
 
-    /** Creates or truncates {@code outputFile}, without compression or a header. */
-    public PartFileWriter(Path outputFile, LineFormat<T> format) throws IOException {
-        this(outputFile, format, OutputOptions.DEFAULT, 0);
-    }
-
     /** Creates or truncates {@code outputFile}, which is part {@code partIndex} of its output. */
     public PartFileWriter(
             Path outputFile, LineFormat<T> format, OutputOptions options, int partIndex)

@@ -6,6 +6,7 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -53,6 +54,12 @@ public final class SourceReader {
             located.setStackTrace(exception.getStackTrace());
             throw located;
         }
+    }
+
+    /** Opens the split's whole object without decompression. */
+    public static InputStream openStoredBytes(InputSplit split, TaskEnvironment environment)
+            throws IOException {
+        return new StoredInput(split, environment::openSource, 0);
     }
 
     /** Returns the name of the split's object without its directory. */

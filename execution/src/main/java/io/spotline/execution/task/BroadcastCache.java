@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable tables that a job's tasks have built from broadcast inputs. Thread-safe. */
 public final class BroadcastCache {
+    /** A table that holds something which the garbage collector does not free. */
+    public interface Releasable {
+        void releaseResources();
+    }
+
     private record TableKey(int stageIndex, Object definition) {}
 
     private static final class Slot {
         final ReentrantLock lock = new ReentrantLock();
-        @Nullable Object table;
+        volatile @Nullable Object table;
     }
 
     private final Map<TableKey, Slot> slots = new ConcurrentHashMap<>();
@@ -36,10 +41,19 @@ public final class BroadcastCache {
     }
 
     public void releaseTables(int stageIndex) {
-        slots.keySet().removeIf(key -> key.stageIndex() == stageIndex);
+        slots.keySet().stream()
+                .filter(key -> key.stageIndex() == stageIndex)
+                .forEach(this::releaseTable);
     }
 
     public void releaseAllTables() {
-        slots.clear();
+        slots.keySet().forEach(this::releaseTable);
+    }
+
+    private void releaseTable(TableKey key) {
+        Slot slot = slots.remove(key);
+        if (slot != null && slot.table instanceof Releasable table) {
+            table.releaseResources();
+        }
     }
 }

@@ -1,0 +1,120 @@
+package io.spotline.execution.pipe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.api.Command;
+import io.spotline.api.InputFormat;
+import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.operator.Operator;
+import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.task.TaskAbortException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the records of one task through a command, one process per batch. */
+public final class PipeOperator<T, R> extends Operator<T> {
+    private record Batch(CommandProcess process, Path outputFile) {}
+
+    private final OperatorContext context;
+    private final Command command;
+    private final Function<? super T, String> formatRecord;
+    private final InputFormat<R> outputFormat;
+    private final Operator<R> output;
+    private @Nullable Batch batch;
+    private long batchBytes;
+
+    public PipeOperator(
+            OperatorContext context,
+            Command command,
+            Function<? super T, String> formatRecord,
+            InputFormat<R> outputFormat,
+            Operator<R> output) {
+        this.context = context;
+        this.command = command;
+        this.formatRecord = formatRecord;
+        this.outputFormat = outputFormat;
+        this.output = output;
+        context.task().registerResource(this::killCommand);
+    }
+
+    @Override
+    public void emit(T record) {
+        byte[] line;
+        try {
+            line =
+                    Objects.requireNonNull(formatRecord.apply(record), "formatRecord returned null")
+                            .getBytes(UTF_8);
+        } catch (Throwable cause) {
+            throw context.recordFailure(record, cause);
+        }
+        try {
+            if (batch == null) {
+                batch = startBatch();
+            }
+            batch.process().writeLine(line);
+            batchBytes += line.length + 1;
+            if (batchBytes >= command.batchBytes()) {
+                finishBatch(batch);
+            }
+        } catch (Throwable cause) {
+            throw recordFailure(cause);
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        try {
+            if (batch != null) {
+                finishBatch(batch);
+            }
+        } catch (Throwable cause) {
+            throw recordFailure(cause);
+        }
+    }
+
+    private Batch startBatch() throws IOException {
+        TaskEnvironment environment = context.task().getEnvironment();
+        Path directory = Files.createTempDirectory(environment.getScratchDirectory(), "pipe");
+        Path workingDirectory = Files.createDirectory(directory.resolve("work"));
+        if (!command.sideFileGlobs().isEmpty()) {
+            context.getSharedTable(SideFiles.class, () -> SideFiles.materializeFiles(context))
+                    .linkFiles(workingDirectory);
+        }
+        Path outputFile = directory.resolve("stdout");
+        return new Batch(
+                new CommandProcess(
+                        command.arguments(),
+                        workingDirectory,
+                        outputFile,
+                        directory.resolve("stderr"),
+                        environment::isCancelled),
+                outputFile);
+    }
+
+    private void finishBatch(Batch finishedBatch) throws IOException {
+        finishedBatch.process().finishProcess();
+        batch = null;
+        batchBytes = 0;
+        String description = "output of command " + command.arguments().getFirst();
+        SourceReader.readFile(finishedBatch.outputFile(), description, outputFormat, output);
+        Files.delete(finishedBatch.outputFile());
+    }
+
+    private void killCommand() {
+        if (batch != null) {
+            batch.process().close();
+        }
+    }
+
+    private TaskAbortException recordFailure(Throwable cause) {
+        context.task().checkCancellation();
+        return cause instanceof IOException exception
+                ? context.task().recordIoFailure(exception)
+                : context.recordFailure(null, cause);
+    }
+}

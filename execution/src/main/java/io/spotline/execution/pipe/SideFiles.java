@@ -1,0 +1,128 @@
+package io.spotline.execution.pipe;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.operator.Operator;
+import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.task.BroadcastCache;
+import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.message.InputSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's copy of a command's side files. They travel as a broadcast dataset of {@link
+ * Chunk}s, so they are pinned, checksummed and fetched from peers like any other data.
+ */
+public final class SideFiles implements BroadcastCache.Releasable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SideFiles.class);
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final Set<String> INVALID_NAMES = Set.of("", ".", "..");
+
+    /** A file is one or more consecutive chunks. */
+    public record Chunk(String fileName, boolean isFirst, byte[] bytes) {}
+
+    private final Path directory;
+    private final Map<String, Path> filesByName = new LinkedHashMap<>();
+
+    private SideFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    /** The reader of the source stage: emits the stored bytes of the task's objects. */
+    public static void readChunks(OperatorContext context, Operator<Chunk> output) {
+        TaskContext task = context.task();
+        for (InputSplit split : task.getTask().getSplitsList()) {
+            task.setSourceUri(split.getUri());
+            try (InputStream input = SourceReader.openStoredBytes(split, task.getEnvironment())) {
+                long offset = 0;
+                do {
+                    task.checkCancellation();
+                    byte[] bytes = input.readNBytes(CHUNK_BYTES);
+                    output.emit(new Chunk(SourceReader.getFileName(split), offset == 0, bytes));
+                    offset += bytes.length;
+                } while (offset < split.getObjectLength());
+            } catch (IOException exception) {
+                task.checkCancellation();
+                throw task.recordIoFailure(exception);
+            }
+        }
+    }
+
+    /** Writes the chunks of the operator's side input to disk. */
+    static SideFiles materializeFiles(OperatorContext context) {
+        TaskContext task = context.task();
+        SideFiles files;
+        try {
+            Path parent = task.getEnvironment().getSharedScratchDirectory();
+            files = new SideFiles(Files.createTempDirectory(parent, "side-files"));
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+        Operator<Chunk> writer =
+                new Operator<>() {
+                    @Override
+                    public void emit(Chunk chunk) {
+                        try {
+                            files.writeChunk(chunk);
+                        } catch (IOException exception) {
+                            throw task.recordIoFailure(exception);
+                        }
+                    }
+                };
+        try {
+            StageReaders.readInput(
+                    task, context.sideInputIndex(), Codecs.getCodec(Chunk.class), null, writer);
+            return files;
+        } catch (RuntimeException | Error exception) {
+            files.releaseResources();
+            throw exception;
+        }
+    }
+
+    /** Adds hard links, which outlive {@link #releaseResources}, to {@code workingDirectory}. */
+    void linkFiles(Path workingDirectory) throws IOException {
+        for (Map.Entry<String, Path> file : filesByName.entrySet()) {
+            Files.setPosixFilePermissions(
+                    file.getValue(), PosixFilePermissions.fromString("r-x------"));
+            Files.createLink(workingDirectory.resolve(file.getKey()), file.getValue());
+        }
+    }
+
+    @Override
+    public void releaseResources() {
+        try {
+            for (Path file : filesByName.values()) {
+                Files.deleteIfExists(file);
+            }
+            Files.deleteIfExists(directory);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot delete the side files in {}", directory, exception);
+        }
+    }
+
+    private void writeChunk(Chunk chunk) throws IOException {
+        String name = chunk.fileName();
+        if (chunk.isFirst() && (INVALID_NAMES.contains(name) || filesByName.containsKey(name))) {
+            throw new MalformedRecordException(
+                    "side file name \"" + name + "\" is invalid or occurs twice");
+        }
+        Path file = directory.resolve(name);
+        if (chunk.isFirst()) {
+            filesByName.put(name, Files.createFile(file));
+        }
+        Files.write(file, chunk.bytes(), APPEND);
+    }
+}

@@ -1,0 +1,242 @@
+package io.spotline.execution.pipe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.spotline.api.Command;
+import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.execution.source.TsvFormat;
+import io.spotline.protocol.message.FailureKind;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class PipeTest {
+    record Count(int lineCount) {}
+
+    @TempDir Path directory;
+
+    @Test
+    void startsOneProcessPerBatch() throws Exception {
+        Command command = Command.create("paste", "-s", "-d", ",").withBatchBytes(4);
+
+        assertThat(runPipe("a\nb\nccccc\nd\n", command)).isEqualTo("a,b\nccccc\nd\n");
+    }
+
+    @Test
+    void streamsMoreThanPipeBuffersHold() throws Exception {
+        String text = "0123456789é\n".repeat(40_000);
+
+        assertThat(runPipe(text, Command.create("cat")).equals(text)).isTrue();
+    }
+
+    @Test
+    void keepsEmptyLineAtEndOfBatch() throws Exception {
+        assertThat(runPipe("a\n\nb\n", Command.create("cat").withBatchBytes(3)))
+                .isEqualTo("a\n\nb\n");
+    }
+
+    @Test
+    void passesArgumentsWithoutShell() throws Exception {
+        assertThat(runPipe("a\n", Command.create("sed", "s/a/$HOME; `id` */")))
+                .isEqualTo("$HOME; `id` *\n");
+    }
+
+    @Test
+    void startsNoProcessForEmptyPartition() throws Exception {
+        assertThat(runPipe("", Command.create("false"))).isEmpty();
+    }
+
+    @Test
+    void parsesOutputWithFormatAndWritesItCompressed() throws Exception {
+        Path input = Files.writeString(directory.resolve("input.csv"), "line_count\n5\n7\n");
+        OutputOptions options =
+                OutputOptions.DEFAULT
+                        .withCompression(OutputOptions.Compression.GZIP)
+                        .withHeader("count");
+
+        runJob(
+                pipeline ->
+                        pipeline.readCsv(input.toString(), Count.class, ',')
+                                .pipe(
+                                        Command.create("wc", "-l"),
+                                        Count::toString,
+                                        new TsvFormat<>(Count.class))
+                                .writeTsv("lines", options));
+
+        Path part = listParts().getFirst();
+        assertThat(part.toString()).endsWith(".tsv.gz");
+        assertThat(new GZIPInputStream(Files.newInputStream(part))).hasContent("count\n2\n");
+    }
+
+    @Test
+    void shipsSideFilesUnchangedAndOnce() throws Exception {
+        Path side = Files.createDirectory(directory.resolve("side files"));
+        byte[] bytes = new byte[1_000_000];
+        new Random(1).nextBytes(bytes);
+        Path original = Files.write(side.resolve("data 1%.gz"), bytes);
+        Files.createFile(side.resolve("empty"));
+        Path script =
+                Files.writeString(
+                        directory.resolve("script"),
+                        "#!/bin/sh\nset -e\ncat >/dev/null\ncmp 'data 1%.gz' \"$1\"\ntest -f empty\nls -i empty\n");
+        Command command =
+                Command.create("./script", original.toString())
+                        .withSideFiles(side + "/*")
+                        .withSideFiles(script.toString());
+
+        runJob(
+                pipeline ->
+                        pipeline.range(8)
+                                .pipe(command, String::valueOf)
+                                .writeText("lines", line -> line));
+
+        List<String> inodes = readOutput().lines().toList();
+        assertThat(inodes).hasSize(8).containsOnly(inodes.getFirst());
+    }
+
+    @Test
+    void rejectsSideFilesWithEqualNames() throws Exception {
+        String glob = Files.createFile(directory.resolve("index")).toString();
+        Command command = Command.create("cat").withSideFiles(glob).withSideFiles(glob);
+
+        assertThatThrownBy(() -> runPipe("a\n", command))
+                .hasMessageContaining("\"index\" is invalid or occurs twice");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    cat; echo bad index >&2; exit 3 | exited with status 3. End of stderr:/bad index
+                    echo bad option >&2; exit 2     | exited with status 2. End of stderr:/bad option
+                    cat; kill -KILL $$              | exited with status 137 (signal 9)
+                    head -n 1                       | exited before it had read all of its input
+                    """)
+    void rejectsOutputOfCommandThatFails(String script, String expectedMessage) {
+        TaskFailedException failure =
+                catchThrowableOfType(
+                        TaskFailedException.class,
+                        () ->
+                                runPipe(
+                                        "0123456789\n".repeat(40_000),
+                                        Command.create("sh", "-c", script)));
+
+        assertThat(failure).hasMessageContaining(expectedMessage.replace('/', '\n'));
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_USER_ERROR);
+        assertThat(failure.getFailure().getOperatorName()).startsWith("pipe at PipeTest.java");
+    }
+
+    @Test
+    void namesProgramThatIsNotInstalled() {
+        assertThatThrownBy(() -> runPipe("a\n", Command.create("no-such-program")))
+                .hasMessageContaining("cannot start [no-such-program]");
+    }
+
+    @Test
+    void rejectsStatusZeroAfterSignalToAllProcesses() throws Exception {
+        List<ProcessHandle> otherChildren = ProcessHandle.current().children().toList();
+        try (CommandProcess process =
+                startScript(
+                        "trap 'exit 0' TERM; echo partial; while :; do sleep 0.05; done",
+                        new AtomicBoolean())) {
+            waitUntilOutputExists();
+
+            ProcessHandle.current()
+                    .children()
+                    .filter(child -> !otherChildren.contains(child))
+                    .forEach(ProcessHandle::destroy);
+
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(InterruptedIOException.class)
+                    .hasMessageContaining("interrupted by signal 15");
+        }
+    }
+
+    @Test
+    void killsCommandAndDescendantsOnCancellation() throws Exception {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        try (CommandProcess process = startScript("sleep 1000 & echo $!; wait", isCancelled)) {
+            Path status = Path.of("/proc", waitUntilOutputExists().strip(), "cmdline");
+
+            isCancelled.set(true);
+
+            assertThatThrownBy(() -> process.writeLine(new byte[1 << 20]))
+                    .hasMessageContaining("cancelled");
+            // A process that has exited but is not yet reaped has an empty command line.
+            while (readIfPresent(status).contains("sleep")) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    private CommandProcess startScript(String script, AtomicBoolean isCancelled) {
+        return new CommandProcess(
+                List.of("sh", "-c", script),
+                directory,
+                directory.resolve("stdout"),
+                directory.resolve("stderr"),
+                isCancelled::get);
+    }
+
+    private String waitUntilOutputExists() throws InterruptedException {
+        while (!readIfPresent(directory.resolve("stdout")).endsWith("\n")) {
+            Thread.sleep(10);
+        }
+        return readIfPresent(directory.resolve("stdout"));
+    }
+
+    private static String readIfPresent(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException absent) {
+            return "";
+        }
+    }
+
+    private String runPipe(String text, Command command) throws Exception {
+        Path input = Files.writeString(directory.resolve("input"), text);
+        runJob(
+                pipeline ->
+                        pipeline.readText(input.toString())
+                                .pipe(command, line -> line)
+                                .writeText("lines", line -> line));
+        return readOutput();
+    }
+
+    private void runJob(Job job) throws Exception {
+        LocalRunner.runJob(job, Map.of(), directory.resolve("output"));
+    }
+
+    private String readOutput() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Path part : listParts()) {
+            text.append(Files.readString(part));
+        }
+        return text.toString();
+    }
+
+    private List<Path> listParts() throws IOException {
+        try (Stream<Path> parts = Files.list(directory.resolve("output/lines"))) {
+            return parts.sorted().toList();
+        }
+    }
+}
