@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryObjectStore implements ObjectStore {
     private static final int PAGE_ENTRY_COUNT = 10_000;
 
-    private interface FileOperation<T> {
+    interface FileOperation<T> {
         T apply(Path path) throws IOException;
     }
 
@@ -145,7 +145,8 @@ final class DirectoryObjectStore implements ObjectStore {
                 .isPresent();
     }
 
-    private static <T> T runOperation(String uri, FileOperation<T> operation) throws IOException {
+    /** Applies {@code operation} to the path of {@code uri}, and classifies its I/O errors. */
+    static <T> T runOperation(String uri, FileOperation<T> operation) throws IOException {
         try {
             return operation.apply(StorageUris.getPath(uri));
         } catch (StorageException e) {

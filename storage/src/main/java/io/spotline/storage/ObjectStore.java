@@ -68,8 +68,14 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Reads the current version of a small object, or throws {@link ObjectNotFoundException}. */
     default byte[] readBytes(String uri) throws IOException {
-        try (InputStream input = openObject(headObject(uri), 0)) {
-            return input.readAllBytes();
+        for (int remainingAttemptCount = 10; ; remainingAttemptCount--) {
+            try (InputStream input = openObject(headObject(uri), 0)) {
+                return input.readAllBytes();
+            } catch (ObjectChangedException e) {
+                if (remainingAttemptCount == 1) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -62,7 +62,8 @@ public final class OutputPublisher {
         if (StorageUris.isS3Uri(commit.outputUri())) {
             publishManifest(commit);
         } else {
-            publishDirectory(commit);
+            DirectoryObjectStore.runOperation(
+                    commit.outputUri(), directory -> publishDirectory(commit, directory));
         }
     }
 
@@ -94,12 +95,13 @@ public final class OutputPublisher {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest manifest = OutputManifest.createManifest(commit, outputUri);
-        if (!isPublished(outputUri, manifest)) {
-            checkParts(commit, manifest, outputUri);
-            if (!store.putIfAbsent(manifestUri, manifest.encodeJson())
-                    && !isPublished(outputUri, manifest)) {
-                throw new OutputConflictException(outputUri, manifestUri + " has another origin");
-            }
+        if (isPublished(outputUri, manifest)) {
+            return;
+        }
+        checkParts(commit, manifest, outputUri);
+        if (!store.putIfAbsent(manifestUri, manifest.encodeJson())
+                && !isPublished(outputUri, manifest)) {
+            throw new OutputConflictException(outputUri, manifestUri + " has another origin");
         }
         // While this process was paused before its PUT, another leader may have published the
         // output and a user deleted it. Then the manifest lists absent parts and is withdrawn.
@@ -114,9 +116,8 @@ public final class OutputPublisher {
         }
     }
 
-    private void publishDirectory(OutputCommit commit) throws IOException {
+    private Path publishDirectory(OutputCommit commit, Path outputDirectory) throws IOException {
         String outputUri = commit.outputUri();
-        Path outputDirectory = StorageUris.getPath(outputUri);
         String attemptsUri = OutputLayout.getAttemptsUri(outputUri, commit.jobId());
         Path attemptsDirectory = StorageUris.getPath(attemptsUri);
         OutputManifest manifest = OutputManifest.createManifest(commit, attemptsUri);
@@ -144,6 +145,7 @@ public final class OutputPublisher {
         }
         // The leader that renamed may have stopped before its own fsync.
         LocalFiles.syncPath(LocalFiles.getParent(outputDirectory.toRealPath()));
+        return outputDirectory;
     }
 
     /** Returns false if there is no manifest, and throws if there is one of another commit. */

@@ -3,11 +3,12 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.util.Objects;
 
 /** A buffered stream over a byte range of one object version. */
 abstract class RangeInputStream extends InputStream {
-    private static final int BUFFER_BYTES = 256 << 10;
+    private static final int FILE_BUFFER_BYTES = 256 << 10;
 
     final ObjectInfo object;
     final long endOffset;
@@ -18,10 +19,14 @@ abstract class RangeInputStream extends InputStream {
     private int limit;
 
     RangeInputStream(ObjectInfo object, long startOffset, long endOffset) {
+        this(object, startOffset, endOffset, FILE_BUFFER_BYTES);
+    }
+
+    RangeInputStream(ObjectInfo object, long startOffset, long endOffset, int bufferBytes) {
         this.object = object;
         this.endOffset = endOffset;
         this.nextOffset = startOffset;
-        this.readBuffer = new byte[(int) Math.min(BUFFER_BYTES, endOffset - startOffset)];
+        this.readBuffer = new byte[(int) Math.min(bufferBytes, endOffset - startOffset)];
     }
 
     /** Reads 1 to {@code length} bytes. Successive calls have consecutive object offsets. */
@@ -45,6 +50,17 @@ abstract class RangeInputStream extends InputStream {
         int byteCount = Math.min(length, limit - position);
         System.arraycopy(readBuffer, position, buffer, offset, byteCount);
         position += byteCount;
+        return byteCount;
+    }
+
+    @Override
+    public final long transferTo(OutputStream output) throws IOException {
+        long byteCount = 0;
+        while (fillBuffer()) {
+            output.write(readBuffer, position, limit - position);
+            byteCount += limit - position;
+            position = limit;
+        }
         return byteCount;
     }
 

@@ -1,5 +1,7 @@
 package io.spotline.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +12,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -17,6 +20,7 @@ import software.amazon.awssdk.http.auth.spi.signer.AsyncSignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.AsyncSignedRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
@@ -63,10 +67,7 @@ final class S3Clients {
         }
         S3ClientBuilder builder =
                 S3Client.builder()
-                        .httpClientBuilder(
-                                UrlConnectionHttpClient.builder()
-                                        .connectionTimeout(config.stallTimeout())
-                                        .socketTimeout(Duration.ZERO))
+                        .httpClient(createHttpClient(config.stallTimeout()))
                         .overrideConfiguration(
                                 override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()))
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -93,6 +94,24 @@ final class S3Clients {
                             AwsBasicCredentials.create(accessKey.id(), accessKey.secret())));
         }
         return builder;
+    }
+
+    private static SdkHttpClient createHttpClient(Duration connectTimeout) {
+        if (ProxyConfiguration.builder().build().host() != null) {
+            // Only the SDK's own connections follow the proxy environment variables.
+            return UrlConnectionHttpClient.builder()
+                    .connectionTimeout(connectTimeout)
+                    .socketTimeout(Duration.ZERO)
+                    .build();
+        }
+        return UrlConnectionHttpClient.create(
+                uri -> {
+                    try {
+                        return new BufferedUploadConnection(uri, connectTimeout);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
     }
 
     /**

@@ -22,6 +22,11 @@ final class S3ObjectStream extends RangeInputStream {
             int byteCount,
             @Nullable ResponseInputStream<GetObjectResponse> response) {}
 
+    // Large, because each refill is a handoff between threads.
+    private static final int BUFFER_BYTES = 1 << 20;
+    // A throttled response is passed on before it fills the buffer.
+    private static final long MAX_FILL_NANOS = 20_000_000;
+
     private final S3Client client;
     private final S3Requests requests;
 
@@ -37,7 +42,7 @@ final class S3ObjectStream extends RangeInputStream {
             ObjectInfo object,
             long startOffset,
             long endOffset) {
-        super(object, startOffset, endOffset);
+        super(object, startOffset, endOffset, BUFFER_BYTES);
         this.client = client;
         this.requests = requests;
     }
@@ -75,7 +80,9 @@ final class S3ObjectStream extends RangeInputStream {
         byte[] buffer = previous == null ? new byte[length] : previous.buffer();
         int byteCount = 0;
         try {
-            while (byteCount < length) {
+            long startNanos = System.nanoTime();
+            while (byteCount < length
+                    && (byteCount == 0 || System.nanoTime() - startNanos < MAX_FILL_NANOS)) {
                 progress.recordActivity();
                 int readCount = response.read(buffer, byteCount, length - byteCount);
                 if (readCount < 0) {

@@ -7,6 +7,7 @@ import com.google.gson.GsonBuilder;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,8 +23,8 @@ final class RequestLog implements AutoCloseable {
 
     /** One line, filled in while its request is handled. */
     static final class Entry {
-        final double start = readEpochSeconds();
-        double end;
+        final BigDecimal start = readEpochSeconds();
+        BigDecimal end = start;
         String method = "";
         @Nullable String operation;
         String bucket = "";
@@ -62,7 +63,7 @@ final class RequestLog implements AutoCloseable {
         output.close();
     }
 
-    private static double readEpochSeconds() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) / 1e6;
+    private static BigDecimal readEpochSeconds() {
+        return BigDecimal.valueOf(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), 6);
     }
 }

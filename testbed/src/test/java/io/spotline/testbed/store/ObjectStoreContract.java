@@ -26,7 +26,6 @@ import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -326,10 +325,7 @@ abstract class ObjectStoreContract {
                             });
             try {
                 finishJob(pausingStore, commit);
-            } catch (OutputConflictException
-                    | ObjectNotFoundException
-                    | ObjectChangedException
-                    | NoSuchFileException e) {
+            } catch (OutputConflictException | ObjectNotFoundException | ObjectChangedException e) {
                 assertThat(eventCount).as("%s", e).isGreaterThan(1);
             }
             if (remainingCallCount.get() >= 0) {
