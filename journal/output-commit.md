@@ -1,0 +1,73 @@
+# Output commit and the S3 client
+
+## Problem
+
+All outputs of a job must appear at once, with exactly one attempt per partition. The leader can be paused at any instruction
+and resume after another leader has finished the job, and the store cannot fence it. S3 has no rename.
+
+## Publication
+
+These options were compared by reasoning; only the chosen ones were built.
+
+| option | verdict |
+| --- | --- |
+| S3: copy parts to their final names, then write a marker | Partial output is visible, and 300 GB pass through the store's cap again. |
+| S3: complete pending multipart uploads at commit | One request per file, so not atomic. |
+| S3: write a placeholder, check the parts, replace it with `If-Match` | Closes the gap below on AWS, but MinIO accepts `If-Match` on an absent key, and the manifest's presence would no longer mean "complete". |
+| **S3: one conditional PUT of a manifest** | Chosen. Costs other tools one indirection; `get` and globs hide it. |
+| Directory: rename parts into one shared staging directory | Two leaders take files from each other, and one can rename a half-filled directory. |
+| **Directory: hard links into a private staging directory, then one rename** | Chosen. Attempts stay intact until cleanup. |
+
+The hard case is a former leader that resumes after the job has completed **and a user has deleted the output**, because then
+the atomic step succeeds again.
+
+- In a directory, cleanup could have half deleted that leader's staging directory. So cleanup first renames the whole attempts
+  directory away, and staging never creates a directory after its start. The stale rename finds no source.
+- On S3, the stale PUT creates a manifest whose parts are gone. The leader checks the parts again after its PUT and withdraws the
+  manifest with a conditional DELETE. Two gaps remain: the manifest is visible between those steps (readers refuse it, because
+  they check every part), and on a server that ignores `If-Match` on DELETE, a second pause just before the DELETE could remove a
+  later job's manifest. The same check withdraws the manifest if a user has deleted only some parts during the pause.
+
+Cleanup has one entry point for success, failure and cancellation. It reads the manifest and keeps what that lists, so a caller
+that is wrong about the job's outcome cannot delete a published part.
+
+`ObjectStoreContract` pauses a leader before each of its store calls in turn, for three histories (published; then deleted; then
+replaced by another job), on a directory, the stand-in and MinIO. Pauses between the file system calls inside staging are covered
+only by a race of six leaders.
+
+## Timeouts
+
+`HttpURLConnection` has no write timeout and ignores interrupts on platform threads, so an upload to a stopped store would block
+forever. Each attempt runs on a virtual thread, whose interruption closes the socket, and the caller watches its progress. A fixed
+timeout cannot tell a dead store from a throttled one: at 10 KB/s per upload, the socket buffers alone take minutes to drain. A
+silent upload therefore sends a HEAD, and keeps waiting while that is answered.
+
+## CPU per GB
+
+Measured on loopback with two streams of 50 MB objects, client and stand-in in separate processes, on a 32-core VM with a load
+average near 18. Ranges cover three warm rounds, which alternate with the SDK's defaults. Figures are CPU-seconds per GB.
+
+| PUT | client | server |
+| --- | --- | --- |
+| SDK defaults (aws-chunked, SHA-256 and CRC32) | 3.7 to 4.2 | 3.6 to 4.2 |
+| plain body with a CRC32C header, unsigned payload | 3.0 to 3.1 | 3.3 to 4.4 |
+| also 128 KiB socket writes | 1.6 | 1.7 to 2.1 |
+
+| GET | client | server |
+| --- | --- | --- |
+| SDK stream on the caller's thread (not interruptible) | 0.4 to 0.7 | 0.5 to 0.9 |
+| a virtual thread per 256 KiB | 1.3 to 1.4 | 0.7 to 0.8 |
+| a virtual thread per 1 MiB | 0.9 to 1.2 | 0.6 to 1.0 |
+
+Wrong guess: that hashing dominated uploads. Removing it gained a quarter at the client; the larger cost was the SDK's 4 KiB copy
+loop, which wakes both processes every 8 KiB. Interruptible reads still cost about 0.5 CPU-seconds per GB, against 1 to 2.5 for
+inflating a GB. That was accepted, because otherwise a cancelled task holds its slot until the store sends a byte.
+
+## Cap accuracy
+
+Measured in one run of about 4 s per cell, with 16 equal requests (200 at 20 MB/s).
+
+| cap, MB/s | 1 | 20 | 500 | 3,000 |
+| --- | --- | --- | --- | --- |
+| GET | 0.99 | 20.05 | 501 | 3,002 |
+| PUT, including fsync | 0.99 | 19.84 | 480 | not run |
