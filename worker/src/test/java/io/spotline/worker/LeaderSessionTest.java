@@ -1,0 +1,140 @@
+package io.spotline.worker;
+
+import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.NOTICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.NotLeader;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.worker.FakeLeader.Session;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaderSessionTest extends TestCluster {
+    private static final List<String> LINES = generateLines(1, 100);
+
+    @Test
+    void skipsPausedCoordinatorAndFollowsHint() throws Exception {
+        try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+                FakeLeader follower = new FakeLeader(transport)) {
+            NotLeader.Builder hint = NotLeader.newBuilder().setLeaderAddress(leader.getAddress());
+            follower.replyToAll(LeaderMessage.newBuilder().setNotLeader(hint).build());
+            Worker worker =
+                    startWorker(
+                            configureWorker(
+                                            "127.0.0.1:" + paused.getLocalPort(),
+                                            follower.getAddress())
+                                    .setLeaderTimeout(Duration.ofHours(1))
+                                    .buildConfig());
+            assertThat(leader.awaitRegistration().registration().getPeer().getWorkerId())
+                    .isEqualTo(worker.getWorkerId());
+        }
+    }
+
+    @Test
+    void leavesSilentLeader() throws Exception {
+        startWorker(
+                configureWorker(leader.getAddress())
+                        .setHeartbeatInterval(Duration.ofMillis(10))
+                        .setLeaderTimeout(Duration.ofMillis(300))
+                        .buildConfig());
+        Session unanswered = leader.awaitRegistration();
+        assertThat(leader.awaitRegistration().registration().getPeer())
+                .isEqualTo(unanswered.registration().getPeer());
+    }
+
+    @Test
+    void registersAgainWithExactStateAndKeepsTasks() throws Exception {
+        Node node = startNode();
+        PartitionInfo partition = runSourceTask(node, 0, LINES);
+        PartitionInfo uploaded =
+                runTransfer(node, createTransfer(TRANSFER_KIND_UPLOAD, partition)).getPartition();
+        sendTable(node, List.of(partition), node.getPeer());
+        leaseTask(node, createSinkTask(1, 0, 1));
+        PartitionInfo sinkPart = awaitSuccess(node.session());
+        TaskSpec waiting = leaseTask(node, createSinkTask(2, 0, 1));
+        PartitionInfo later = runSourceTask(node, 1, List.of("later"));
+        node.session().connection().close();
+
+        Session session = leader.acceptRegistration(2);
+        Registration registration = session.registration();
+        assertThat(registration.getPeer()).isEqualTo(node.getPeer());
+        assertThat(registration.getLeaderEpoch()).isEqualTo(1);
+        assertThat(registration.getJobIdsList()).containsExactly(JOB_ID);
+        assertThat(registration.getPartitionsList())
+                .containsExactlyInAnyOrder(uploaded, sinkPart, later);
+        assertThat(registration.getTasksList())
+                .containsExactly(
+                        RunningTask.newBuilder()
+                                .setAttemptId(waiting.getAttemptId())
+                                .setKey(waiting.getKey())
+                                .build());
+
+        session.sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart));
+        Node reconnected = new Node(node.worker(), session, node.dataDirectory());
+        sendTable(reconnected, List.of(partition, later), node.getPeer());
+        assertThat(awaitSinkLines(reconnected)).hasSize(LINES.size() + 1);
+    }
+
+    @Test
+    void ignoresLeaderWithLowerEpoch() throws Exception {
+        startWorker(configureWorker(leader.getAddress()).buildConfig());
+        Session current = leader.acceptRegistration(5);
+        current.sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart));
+        current.connection().close();
+
+        Session stale = leader.awaitRegistration();
+        stale.sendMessage(LeaderMessage.newBuilder().setLeaderEpoch(4).addEndedJobIds(JOB_ID));
+        stale.sendMessage(LeaderMessage.newBuilder().addEndedJobIds(JOB_ID));
+        assertThat(stale.isClosed().get()).isTrue();
+
+        Registration registration = leader.awaitRegistration().registration();
+        assertThat(registration.getLeaderEpoch()).isEqualTo(5);
+        assertThat(registration.getJobIdsList()).containsExactly(JOB_ID);
+    }
+
+    @Test
+    void keepsWorkingDuringDrainUntilReleased() throws Exception {
+        Node node = startNode(config -> config.setNoticeDuration(Duration.ofHours(1)));
+        PartitionInfo partition = runSourceTask(node, 0, LINES);
+        node.worker().beginDrain();
+        assertThat(node.session().awaitEvent(NOTICE).getNotice().getRemainingMicros())
+                .isBetween(3_500_000_000L, 3_600_000_000L);
+        assertThat(runSourceTask(node, 1, LINES).getRecordCount()).isEqualTo(LINES.size());
+        assertThat(copyPartition(partition, node, startNode()).getPartition().getDigest())
+                .isEqualTo(partition.getDigest());
+
+        node.session().connection().close();
+        Session session = leader.acceptRegistration(2);
+        assertThat(session.registration().hasNotice()).isTrue();
+        session.sendMessage(LeaderMessage.newBuilder().setReleased(true));
+        assertThat(node.worker().awaitTermination()).isTrue();
+        assertThat(node.dataDirectory()).isEmptyDirectory();
+    }
+
+    @Test
+    void stopsWhenNoticeExpires() throws Exception {
+        Node node = startNode(config -> config.setNoticeDuration(Duration.ofMillis(50)));
+        runSourceTask(node, 0, LINES);
+        node.worker().beginDrain();
+        assertThat(node.worker().awaitTermination()).isTrue();
+    }
+
+    @Test
+    void stopsAtOnceWithoutJobsAndLeader() throws Exception {
+        Worker worker =
+                startWorker(
+                        configureWorker(leader.getAddress())
+                                .setNoticeDuration(Duration.ofHours(1))
+                                .buildConfig());
+        worker.beginDrain();
+        assertThat(worker.awaitTermination()).isTrue();
+    }
+}

@@ -1,0 +1,225 @@
+package io.spotline.worker;
+
+import static io.spotline.protocol.message.WorkerEvent.EventCase.CORRUPT_PARTITION;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.PEER_UNREACHABLE;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShuffleTest extends TestCluster {
+    private static final List<String> LINES = generateLines(1, 1000);
+
+    @ParameterizedTest(name = "tls={0}, fetchBudgetBytes={1}, lineCount={2}")
+    @CsvSource({
+        "false, 100000000, 1000",
+        "true,  100000000, 100000",
+        "false, 0,         1000",
+        "false, 300000,    200000",
+        "false, 100000000, 1"
+    })
+    void shufflesLocalAndRemotePartitions(boolean usesTls, long fetchBudgetBytes, int lineCount)
+            throws Exception {
+        Node holder = startNode();
+        Node reader =
+                startNode(
+                        config ->
+                                config.setLoopbackTlsEnabled(usesTls)
+                                        .setFetchBudgetBytes(fetchBudgetBytes));
+        List<String> expectedLines = new ArrayList<>();
+        List<PartitionInfo> partitions = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            List<String> lines = generateLines(index, index < 2 ? lineCount : 500);
+            expectedLines.addAll(lines);
+            partitions.add(runSourceTask(index == 0 ? reader : holder, index, lines));
+        }
+        sendTable(reader, partitions, holder.getPeer());
+        leaseTask(reader, createSinkTask(4, 0, 2));
+        leaseTask(reader, createSinkTask(4, 1, 2));
+
+        List<String> lines = new ArrayList<>(awaitSinkLines(reader));
+        lines.addAll(awaitSinkLines(reader));
+        assertSameLines(lines, expectedLines);
+    }
+
+    @Test
+    void fetchesMorePartitionsThanOneRequestHolds() throws Exception {
+        Node holder = startNode();
+        Node reader = startNode();
+        List<PartitionInfo> partitions = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            partitions.add(runSourceTask(holder, index, LINES.subList(index, index + 1)));
+        }
+        sendTable(reader, partitions, holder.getPeer());
+        leaseTask(reader, createSinkTask(300, 0, 1));
+        assertSameLines(awaitSinkLines(reader), LINES.subList(0, 300));
+    }
+
+    @Test
+    void rebuildsOnTheOnlySlotWhileAReaderWaitsForADeadHolder() throws Exception {
+        Node holder = startNode();
+        Node reader = startNode();
+        PartitionInfo partition = runSourceTask(holder, 0, LINES);
+        holder.worker().close();
+        sendTable(reader, List.of(partition), holder.getPeer());
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        for (int reportCount = 0; reportCount < 2; reportCount++) {
+            assertThat(reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable().getWorkerId())
+                    .isEqualTo(holder.worker().getWorkerId());
+        }
+        sendDelta(reader, 0);
+
+        assertThat(runSourceTask(reader, 0, LINES).getDigest()).isEqualTo(partition.getDigest());
+        sendDelta(reader, 0, reader.getPeer());
+        assertSameLines(awaitSinkLines(reader), LINES);
+        assertThat(reader.session().hasEvent(TASK_FAILED)).isFalse();
+    }
+
+    @ParameterizedTest(name = "isLossAnnounced={0}")
+    @ValueSource(booleans = {true, false})
+    void switchesFromSilentHolderToAlternate(boolean isLossAnnounced) throws Exception {
+        Node holder = startNode();
+        Duration peerTimeout = isLossAnnounced ? Duration.ofHours(1) : Duration.ofMillis(500);
+        Node reader = startNode(config -> config.setPeerTimeout(peerTimeout));
+        PartitionInfo partition = runSourceTask(holder, 0, LINES);
+        try (ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            Peer silentPeer =
+                    holder.getPeer().toBuilder()
+                            .setWorkerId(99)
+                            .setPort(silentServer.getLocalPort())
+                            .build();
+            sendTable(reader, List.of(partition), silentPeer, holder.getPeer());
+            leaseTask(reader, createSinkTask(1, 0, 1));
+            try (Socket _ = silentServer.accept()) {
+                if (isLossAnnounced) {
+                    reader.session().sendMessage(LeaderMessage.newBuilder().addLostWorkerIds(99));
+                }
+                assertSameLines(awaitSinkLines(reader), LINES);
+            }
+        }
+        assertThat(reader.session().hasEvent(PEER_UNREACHABLE)).isEqualTo(!isLossAnnounced);
+    }
+
+    @Test
+    void readsFromLostWorkerOnceItIsNamedAgain() throws Exception {
+        Node holder = startNode();
+        Node reader = startNode();
+        sendTable(reader, List.of(runSourceTask(holder, 0, LINES)), holder.getPeer());
+        reader.session()
+                .sendMessage(
+                        LeaderMessage.newBuilder().addLostWorkerIds(holder.worker().getWorkerId()));
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        sendDelta(reader, 0, holder.getPeer());
+        assertSameLines(awaitSinkLines(reader), LINES);
+    }
+
+    @ParameterizedTest(name = "{0}, isLocal={1}")
+    @CsvSource({
+        "flip, false",
+        "flip, true",
+        "truncate, false",
+        "truncate, true",
+        "delete, false",
+        "delete, true"
+    })
+    void dropsDamagedFileAndReadsTheCopy(String damage, boolean isLocal) throws Exception {
+        Node holder = startNode();
+        Node copyHolder = startNode();
+        Node reader = isLocal ? holder : startNode();
+        PartitionInfo partition = runSourceTask(copyHolder, 0, LINES);
+        runSourceTask(holder, 0, LINES);
+        if (!damage.equals("delete")) {
+            // Serving a copy caches the descriptor and the index, which then miss the damage.
+            copyPartition(partition, holder, startNode());
+        }
+        Path file = holder.getPartitionFile();
+        switch (damage) {
+            case "flip" -> flipBit(file);
+            case "delete" -> Files.delete(file);
+            default -> {
+                try (FileChannel channel = FileChannel.open(file, WRITE)) {
+                    channel.truncate(channel.size() / 2);
+                }
+            }
+        }
+        sendTable(reader, List.of(partition), holder.getPeer(), copyHolder.getPeer());
+        leaseTask(reader, createSinkTask(1, 0, 1));
+
+        assertSameLines(awaitSinkLines(reader), LINES);
+        assertThat(holder.session().awaitEvent(CORRUPT_PARTITION).getCorruptPartition())
+                .isEqualTo(partition.getKey());
+        waitUntil(() -> !Files.exists(file), () -> file + " still exists");
+    }
+
+    @Test
+    void neverServesAFileWithAnotherDigest() throws Exception {
+        Node staleHolder = startNode();
+        Node holder = startNode();
+        Node reader = startNode();
+        runSourceTask(staleHolder, 0, generateLines(2, 10));
+        PartitionInfo partition = runSourceTask(holder, 0, LINES);
+        sendTable(reader, List.of(partition), staleHolder.getPeer(), holder.getPeer());
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        assertSameLines(awaitSinkLines(reader), LINES);
+        staleHolder.session().awaitEvent(CORRUPT_PARTITION);
+    }
+
+    @Test
+    void keepsFetchedSlicesWhenTheirHolderDies() throws Exception {
+        Node firstHolder = startNode();
+        Node secondHolder = startNode();
+        Node reader = startNode();
+        List<PartitionInfo> partitions =
+                List.of(
+                        runSourceTask(firstHolder, 0, LINES.subList(0, 500)),
+                        runSourceTask(secondHolder, 1, LINES.subList(500, 1000)));
+        PartitionInfo marker = runSourceTask(firstHolder, 2, List.of("marker"));
+        sendTable(reader, partitions);
+        sendDelta(reader, 0, firstHolder.getPeer());
+        leaseTask(reader, createSinkTask(2, 0, 1));
+        // Responses arrive in order, so the slice has arrived before this copy ends.
+        copyPartition(marker, firstHolder, reader);
+        firstHolder.worker().close();
+        assertThat(reader.session().hasEvent(INPUTS_FETCHED_ATTEMPT_ID)).isFalse();
+
+        sendDelta(reader, 1, secondHolder.getPeer());
+        assertSameLines(awaitSinkLines(reader), LINES);
+    }
+
+    @Test
+    void fetchesBroadcastOncePerWorker() throws Exception {
+        defineJob(Map.of("input", "unused", "broadcast", "true"));
+        Node holder = startNode();
+        Node reader = startNode();
+        sendTable(reader, List.of(runSourceTask(holder, 0, LINES)), holder.getPeer());
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        assertSameLines(awaitSinkLines(reader), LINES);
+
+        holder.worker().close();
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        assertSameLines(awaitSinkLines(reader), LINES);
+
+        reader.session().sendMessage(LeaderMessage.newBuilder().addReleasedInputs(SOURCE_STAGE));
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        sendTable(reader, List.of(PartitionInfo.getDefaultInstance()), holder.getPeer());
+        reader.session().awaitEvent(PEER_UNREACHABLE);
+    }
+}

@@ -1,0 +1,164 @@
+package io.spotline.worker;
+
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_CANCELLED;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_FATAL;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_USER_ERROR;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.storage.StorageUris;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TaskTest extends TestCluster {
+    private static final List<String> LINES = generateLines(1, 1000);
+
+    private static TaskFailed awaitFailure(Node node, FailureKind expectedKind) throws Exception {
+        TaskFailed failure = node.session().awaitEvent(TASK_FAILED).getTaskFailed();
+        assertThat(failure.getKind()).as(failure.toString()).isEqualTo(expectedKind);
+        return failure;
+    }
+
+    private static void awaitNoFiles(Node node, String suffix) throws InterruptedException {
+        waitUntil(() -> node.listFiles(suffix).isEmpty(), () -> node.listFiles(suffix).toString());
+    }
+
+    private TaskSpec occupySlot(Node node) throws Exception {
+        TaskSpec task =
+                leaseTask(node, createSourceTask(0, List.of("block " + directory.resolve("gate"))));
+        waitUntil(() -> Files.exists(directory.resolve("blocked")), () -> "the task did not start");
+        return task;
+    }
+
+    @Test
+    void startsQueuedTasksByPriority() throws Exception {
+        Node node = startNode();
+        occupySlot(node);
+        leaseTask(node, createSourceTask(1, LINES).toBuilder().setPriority(5).build());
+        leaseTask(node, createSourceTask(2, LINES).toBuilder().setPriority(-5).build());
+        for (int taskCount = 0; taskCount < 3; taskCount++) {
+            node.session().awaitEvent(INPUTS_FETCHED_ATTEMPT_ID);
+        }
+        Files.createFile(directory.resolve("gate"));
+        for (int expectedIndex : new int[] {0, 2, 1}) {
+            PartitionInfo partition = awaitSuccess(node.session());
+            assertThat(partition.getKey().getPartitionIndex()).isEqualTo(expectedIndex);
+            assertThat(partition.getComputeMicros()).isPositive();
+        }
+    }
+
+    @Test
+    void cancelsFetchingQueuedAndBlockedAttempts() throws Exception {
+        Node node = startNode();
+        TaskSpec blocked = occupySlot(node);
+        TaskSpec queued = leaseTask(node, createSourceTask(1, LINES));
+        TaskSpec fetching = leaseTask(node, createSinkTask(1, 0, 1));
+        for (TaskSpec task : List.of(fetching, queued, blocked)) {
+            node.session()
+                    .sendMessage(
+                            LeaderMessage.newBuilder().addCancelledAttemptIds(task.getAttemptId()));
+            assertThat(awaitFailure(node, FAILURE_KIND_CANCELLED).getAttemptId())
+                    .isEqualTo(task.getAttemptId());
+        }
+        awaitNoFiles(node, ".partition");
+        assertThat(runSourceTask(node, 2, LINES).getRecordCount()).isEqualTo(LINES.size());
+    }
+
+    @Test
+    void endedJobFreesItsFilesAndReportsNothing() throws Exception {
+        Node node = startNode();
+        runSourceTask(node, 1, LINES);
+        occupySlot(node);
+        node.session().sendMessage(LeaderMessage.newBuilder().addEndedJobIds(JOB_ID));
+        waitUntil(() -> node.listFiles(".jar").size() == 1, () -> "more than the cached jar is left");
+        awaitNoFiles(node, ".partition");
+
+        Files.delete(getJarFile());
+        node.session().sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart));
+        assertThat(runSourceTask(node, 2, LINES).getKey().getPartitionIndex()).isEqualTo(2);
+        assertThat(node.session().hasEvent(TASK_FAILED)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"throw, thrown by the test job", "exhaust-heap, OutOfMemoryError"})
+    void survivesUserError(String command, String expectedMessage) throws Exception {
+        Node node = startNode();
+        leaseTask(node, createSourceTask(0, List.of(command)));
+        assertThat(awaitFailure(node, FAILURE_KIND_USER_ERROR).getFailure().getMessage())
+                .contains(expectedMessage);
+        assertThat(runSourceTask(node, 0, LINES).getRecordCount()).isEqualTo(LINES.size());
+    }
+
+    @Test
+    void namesChangedInput() throws Exception {
+        Node node = startNode();
+        TaskSpec task = createSourceTask(0, LINES);
+        String uri = task.getSplits(0).getUri();
+        Files.writeString(StorageUris.getPath(uri), "changed");
+        leaseTask(node, task);
+        assertThat(awaitFailure(node, FAILURE_KIND_FATAL).getFailure().getMessage()).contains(uri);
+    }
+
+    @Test
+    void rejectsAnotherFingerprint() throws Exception {
+        changeDefinition(definition -> definition.setFingerprint("other"));
+        Node node = startNode();
+        leaseTask(node, createSourceTask(0, LINES));
+        assertThat(awaitFailure(node, FAILURE_KIND_FATAL).getFailure().getMessage())
+                .contains("fingerprint");
+    }
+
+    @Test
+    void rejectsJarWithAnotherHash() throws Exception {
+        flipBit(getJarFile());
+        Node node = startNode();
+        leaseTask(node, createSourceTask(0, LINES));
+        assertThat(awaitFailure(node, FAILURE_KIND_FATAL).getFailure().getMessage())
+                .contains("sha256");
+    }
+
+    @Test
+    void takesJarFromPeer() throws Exception {
+        Node holder = startNode();
+        PartitionInfo expected = runSourceTask(holder, 0, LINES);
+        Files.delete(getJarFile());
+        jobStart = jobStart.toBuilder().addJarHolders(holder.getPeer()).build();
+        assertThat(runSourceTask(startNode(), 0, LINES).getDigest()).isEqualTo(expected.getDigest());
+    }
+
+    @Test
+    void exceededDiskBudgetIsTransientUntilSpaceIsFreed() throws Exception {
+        long storedBytes = runSourceTask(startNode(), 0, LINES).getStoredBytes();
+        Node node = startNode(config -> config.setDiskBudgetBytes(storedBytes * 3 / 2));
+        PartitionInfo first = runSourceTask(node, 0, LINES);
+        leaseTask(node, createSourceTask(1, LINES));
+        assertThat(awaitFailure(node, FAILURE_KIND_TRANSIENT).getFailure().getMessage())
+                .contains("diskBudgetBytes");
+
+        node.session().sendMessage(LeaderMessage.newBuilder().addDeletedPartitions(first.getKey()));
+        awaitNoFiles(node, ".partition");
+        assertThat(runSourceTask(node, 1, LINES).getRecordCount()).isEqualTo(LINES.size());
+    }
+
+    @Test
+    void secondAttemptReportsItsDigestAndKeepsTheFirstFile() throws Exception {
+        Node node = startNode();
+        PartitionInfo first = runSourceTask(node, 0, LINES);
+        PartitionInfo second = runSourceTask(node, 0, generateLines(2, 10));
+        assertThat(second.getDigest()).isNotEqualTo(first.getDigest());
+
+        sendTable(node, List.of(first), node.getPeer());
+        leaseTask(node, createSinkTask(1, 0, 1));
+        assertSameLines(awaitSinkLines(node), LINES);
+    }
+}

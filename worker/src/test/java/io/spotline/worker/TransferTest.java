@@ -1,0 +1,114 @@
+package io.spotline.worker;
+
+import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_RESTORE;
+import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
+import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_FAILED;
+import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID;
+import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.CORRUPT_PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferOutcome;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransferTest extends TestCluster {
+    // The file takes several chunks.
+    private static final List<String> LINES = generateLines(1, 60_000);
+
+    private Node source;
+    private Node target;
+    private PartitionInfo partition;
+
+    @BeforeEach
+    void createPartition() throws Exception {
+        source = startNode();
+        target = startNode();
+        partition = runSourceTask(source, 0, LINES);
+    }
+
+    private TransferFinished uploadPartition() throws InterruptedException {
+        return runTransfer(source, createTransfer(TRANSFER_KIND_UPLOAD, partition));
+    }
+
+    private TransferOutcome restorePartition(long objectId) throws InterruptedException {
+        return runTransfer(
+                        target,
+                        createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId))
+                .getOutcome();
+    }
+
+    private Path getCheckpointFile(long objectId) {
+        return directory.resolve("checkpoints/0/0-" + Identifiers.formatId(objectId));
+    }
+
+    @Test
+    void copiesWholeFile() throws Exception {
+        TransferFinished copy = copyPartition(partition, source, target);
+        assertThat(copy.getOutcome()).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);
+        assertThat(copy.getPartition()).isEqualTo(partition.toBuilder().clearSpilledBytes().build());
+        assertThat(target.getPartitionFile()).hasSameBinaryContentAs(source.getPartitionFile());
+    }
+
+    @Test
+    void copyOfCorruptFileMakesTheSourceDropIt() throws Exception {
+        flipBit(source.getPartitionFile());
+        assertThat(copyPartition(partition, source, target).getOutcome())
+                .isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        source.session().awaitEvent(CORRUPT_PARTITION);
+        assertThat(copyPartition(partition, source, target).getOutcome())
+                .isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        assertThat(target.listFiles(".partition")).isEmpty();
+    }
+
+    @Test
+    void copyFailsForDeadSourceAndForExceededBudget() throws Exception {
+        Node smallTarget = startNode(config -> config.setDiskBudgetBytes(1000));
+        assertThat(copyPartition(partition, source, smallTarget).getOutcome())
+                .isEqualTo(TRANSFER_OUTCOME_FAILED);
+        source.worker().close();
+        assertThat(copyPartition(partition, source, target).getOutcome())
+                .isEqualTo(TRANSFER_OUTCOME_FAILED);
+        assertThat(target.listFiles(".partition")).isEmpty();
+        waitUntil(() -> smallTarget.listFiles(".partition").isEmpty(), () -> "a file is left");
+    }
+
+    @Test
+    void restoresUploadedPartitionForReaders() throws Exception {
+        TransferFinished upload = uploadPartition();
+        assertThat(upload.getPartition().getObjectId()).isEqualTo(upload.getTransferId());
+        source.worker().close();
+
+        assertThat(restorePartition(upload.getTransferId())).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);
+        sendTable(target, List.of(partition), target.getPeer());
+        leaseTask(target, createSinkTask(1, 0, 1));
+        assertSameLines(awaitSinkLines(target), LINES);
+    }
+
+    @Test
+    void rejectsCorruptAndAbsentCheckpointObjects() throws Exception {
+        long objectId = uploadPartition().getTransferId();
+        flipBit(getCheckpointFile(objectId));
+        assertThat(restorePartition(objectId)).isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        Files.write(getCheckpointFile(objectId), new byte[0]);
+        assertThat(restorePartition(objectId)).isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        Files.delete(getCheckpointFile(objectId));
+        assertThat(restorePartition(objectId)).isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        assertThat(target.listFiles(".partition")).isEmpty();
+    }
+
+    @Test
+    void neverUploadsCorruptFile() throws Exception {
+        flipBit(source.getPartitionFile());
+        TransferFinished upload = uploadPartition();
+        assertThat(upload.getOutcome()).isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
+        assertThat(getCheckpointFile(upload.getTransferId())).doesNotExist();
+        source.session().awaitEvent(CORRUPT_PARTITION);
+    }
+}

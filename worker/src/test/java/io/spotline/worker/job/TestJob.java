@@ -1,0 +1,53 @@
+package io.spotline.worker.job;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.Job;
+import io.spotline.api.Pipeline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Shuffles the lines of the argument {@code input} to the sink {@code lines}: stage 0 reads and
+ * stage 1 writes. Lines that start with a command make the reading task misbehave.
+ */
+public final class TestJob implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+        Dataset<String> lines =
+                pipeline.readText(pipeline.getArgument("input"))
+                        .map(String.class, TestJob::runCommand);
+        if (pipeline.getArgument("broadcast", "false").equals("true")) {
+            lines =
+                    pipeline.range(1)
+                            .flatMapWithLookup(
+                                    lines.keyByLong(_ -> 0),
+                                    String.class,
+                                    (_, table, output) -> table.getAll(0L).forEach(output::emit));
+        } else {
+            lines = lines.repartition();
+        }
+        lines.writeText("lines", line -> line);
+    }
+
+    private static String runCommand(String line) {
+        if (line.equals("throw")) {
+            throw new IllegalStateException("thrown by the test job");
+        } else if (line.equals("exhaust-heap")) {
+            return String.valueOf(new long[Integer.MAX_VALUE - 8].length);
+        } else if (line.startsWith("block ")) {
+            Path gateFile = Path.of(line.substring("block ".length()));
+            try {
+                Files.writeString(gateFile.resolveSibling("blocked"), "");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            while (!Files.exists(gateFile) && !Thread.currentThread().isInterrupted()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        }
+        return line;
+    }
+}
