@@ -25,7 +25,8 @@ class NoticePollerTest extends TestCluster {
     private static final Duration DEFAULT_DURATION = Duration.ofSeconds(30);
     private static final String AWS_ACTION = "GET /latest/meta-data/spot/instance-action";
     private static final String GCP_PREEMPTED = "GET /computeMetadata/v1/instance/preempted";
-    private static final String AZURE_EVENTS = "GET /metadata/scheduledevents?api-version=2020-07-01";
+    private static final String AZURE_EVENTS =
+            "GET /metadata/scheduledevents?api-version=2020-07-01";
 
     private final Map<String, String> documentsByRequest = new ConcurrentHashMap<>();
     private volatile Map<String, String> acceptedHeaders = Map.of();
@@ -65,8 +66,10 @@ class NoticePollerTest extends TestCluster {
         documentsByRequest.put("PUT /latest/api/token", token);
         acceptedHeaders =
                 Map.of(
-                        "PUT", "X-aws-ec2-metadata-token-ttl-seconds: 21600",
-                        "GET", "X-aws-ec2-metadata-token: " + token);
+                        "PUT",
+                        "X-aws-ec2-metadata-token-ttl-seconds: 21600",
+                        "GET",
+                        "X-aws-ec2-metadata-token: " + token);
     }
 
     @Test
@@ -78,7 +81,9 @@ class NoticePollerTest extends TestCluster {
         issueAwsToken("second");
         documentsByRequest.put(
                 AWS_ACTION,
-                "{\"action\": \"terminate\", \"time\": \"" + Instant.now().plusSeconds(120) + "\"}");
+                "{\"action\": \"terminate\", \"time\": \""
+                        + Instant.now().plusSeconds(120)
+                        + "\"}");
         assertThatIOException().isThrownBy(poller::pollNotice).withMessageContaining("401");
         assertThat(poller.pollNotice().orElseThrow().toSeconds()).isBetween(60L, 120L);
     }
@@ -120,7 +125,8 @@ class NoticePollerTest extends TestCluster {
                 .isEmpty();
         Node node =
                 startNode(
-                        config -> config.setMetadataUri(mockUri).setCloudProvider(CloudProvider.GCP));
+                        config ->
+                                config.setMetadataUri(mockUri).setCloudProvider(CloudProvider.GCP));
         runSourceTask(node, 0, generateLines(1, 1));
 
         documentsByRequest.put(GCP_PREEMPTED, "TRUE");

@@ -45,12 +45,14 @@ class PartitionPortTest extends TestCluster {
                         .setMaxPayloadBytes(1 << 20)
                         .build()
                         .toByteArray();
-        request = ByteBuffer.allocate(4 + message.length).putInt(message.length).put(message).array();
+        request =
+                ByteBuffer.allocate(4 + message.length).putInt(message.length).put(message).array();
     }
 
     private Socket connectSocket(Socket socket) throws IOException {
         socket.connect(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), holder.getPeer().getPort()));
+                new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(), holder.getPeer().getPort()));
         return socket;
     }
 
@@ -76,7 +78,8 @@ class PartitionPortTest extends TestCluster {
 
     @Test
     void servesClientWithClusterCertificate() throws Exception {
-        try (Socket socket = createTlsSocket(credentials.createKeyManagerFactory().getKeyManagers())) {
+        try (Socket socket =
+                createTlsSocket(credentials.createKeyManagerFactory().getKeyManagers())) {
             socket.getOutputStream().write(request);
             assertThat((long) new DataInputStream(socket.getInputStream()).readInt())
                     .isGreaterThan(partition.getStoredBytes());
@@ -110,8 +113,7 @@ class PartitionPortTest extends TestCluster {
     void workerOfAnotherClusterCannotCopy() throws Exception {
         FakeLeader ownLeader = leader;
         credentials = Credentials.createBundle(directory.resolve("foreign"));
-        try (Transport foreignTransport =
-                        new Transport(credentials, "foreign", 1);
+        try (Transport foreignTransport = new Transport(credentials, "foreign", 1);
                 FakeLeader foreignLeader = new FakeLeader(foreignTransport)) {
             leader = foreignLeader;
             assertThat(copyPartition(partition, holder, startNode()).getOutcome())

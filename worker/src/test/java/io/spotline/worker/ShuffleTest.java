@@ -82,7 +82,11 @@ class ShuffleTest extends TestCluster {
         sendTable(reader, List.of(partition), holder.getPeer());
         leaseTask(reader, createSinkTask(1, 0, 1));
         for (int reportCount = 0; reportCount < 2; reportCount++) {
-            assertThat(reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable().getWorkerId())
+            assertThat(
+                            reader.session()
+                                    .awaitEvent(PEER_UNREACHABLE)
+                                    .getPeerUnreachable()
+                                    .getWorkerId())
                     .isEqualTo(holder.worker().getWorkerId());
         }
         sendDelta(reader, 0);
@@ -180,6 +184,21 @@ class ShuffleTest extends TestCluster {
         leaseTask(reader, createSinkTask(1, 0, 1));
         assertSameLines(awaitSinkLines(reader), LINES);
         staleHolder.session().awaitEvent(CORRUPT_PARTITION);
+    }
+
+    @ParameterizedTest(name = "isLocal={0}")
+    @ValueSource(booleans = {true, false})
+    void holderReportsAPartitionThatItLacks(boolean isLocal) throws Exception {
+        Node holder = startNode();
+        Node reader = isLocal ? holder : startNode();
+        PartitionInfo partition = runSourceTask(holder, 0, LINES);
+        holder.session()
+                .sendMessage(LeaderMessage.newBuilder().addDeletedPartitions(partition.getKey()));
+        waitUntil(() -> holder.listFiles(".partition").isEmpty(), () -> "the file still exists");
+        sendTable(reader, List.of(partition), holder.getPeer());
+        leaseTask(reader, createSinkTask(1, 0, 1));
+        assertThat(holder.session().awaitEvent(CORRUPT_PARTITION).getCorruptPartition())
+                .isEqualTo(partition.getKey());
     }
 
     @Test

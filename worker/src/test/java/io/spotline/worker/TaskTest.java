@@ -80,7 +80,8 @@ class TaskTest extends TestCluster {
         runSourceTask(node, 1, LINES);
         occupySlot(node);
         node.session().sendMessage(LeaderMessage.newBuilder().addEndedJobIds(JOB_ID));
-        waitUntil(() -> node.listFiles(".jar").size() == 1, () -> "more than the cached jar is left");
+        waitUntil(
+                () -> node.listFiles(".jar").size() == 1, () -> "more than the cached jar is left");
         awaitNoFiles(node, ".partition");
 
         Files.delete(getJarFile());
@@ -133,7 +134,8 @@ class TaskTest extends TestCluster {
         PartitionInfo expected = runSourceTask(holder, 0, LINES);
         Files.delete(getJarFile());
         jobStart = jobStart.toBuilder().addJarHolders(holder.getPeer()).build();
-        assertThat(runSourceTask(startNode(), 0, LINES).getDigest()).isEqualTo(expected.getDigest());
+        assertThat(runSourceTask(startNode(), 0, LINES).getDigest())
+                .isEqualTo(expected.getDigest());
     }
 
     @Test

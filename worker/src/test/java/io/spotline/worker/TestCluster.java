@@ -285,7 +285,8 @@ abstract class TestCluster {
     }
 
     static void assertSameLines(List<String> actual, List<String> expected) {
-        assertThat(actual.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+        assertThat(actual.stream().sorted().toList())
+                .isEqualTo(expected.stream().sorted().toList());
     }
 
     Transfer.Builder createTransfer(TransferKind kind, PartitionInfo partition) {

@@ -35,7 +35,8 @@ class CredentialsTest {
         assertThatIOException()
                 .isThrownBy(() -> Credentials.createBundle(directory))
                 .withMessageContaining("not empty");
-        assertThat(Credentials.loadBundle(directory).getApiToken()).isEqualTo(created.getApiToken());
+        assertThat(Credentials.loadBundle(directory).getApiToken())
+                .isEqualTo(created.getApiToken());
     }
 
     @Test

@@ -9,6 +9,14 @@ public record PartitionId(long jobId, int stageIndex, int partitionIndex) {
         return new PartitionId(key.getJobId(), key.getStageIndex(), key.getPartitionIndex());
     }
 
+    public PartitionKey toKey() {
+        return PartitionKey.newBuilder()
+                .setJobId(jobId)
+                .setStageIndex(stageIndex)
+                .setPartitionIndex(partitionIndex)
+                .build();
+    }
+
     @Override
     public String toString() {
         return Identifiers.formatId(jobId) + "-" + stageIndex + "-" + partitionIndex;

@@ -157,6 +157,7 @@ public final class PartitionStore implements AutoCloseable {
             Function<PartitionFile, PartitionFile.ByteRange> rangeSelector) {
         StoredPartition partition = findPartition(id, digest);
         if (partition == null) {
+            reportIfAbsent(id);
             return null;
         }
         OpenFileCache.Entry entry = openFiles.acquireEntry(partition.fileId());
@@ -204,6 +205,21 @@ public final class PartitionStore implements AutoCloseable {
             loop.postAction(() -> dropPartition(partition, e.toString()));
             return false;
         }
+    }
+
+    /**
+     * Corrects a leader that lists this worker as a holder of a partition that it lacks, for which
+     * readers would wait forever. That happens if a deletion crosses the report of a second
+     * arrival.
+     */
+    public void reportIfAbsent(PartitionId id) {
+        loop.postAction(
+                () -> {
+                    if (!partitions.containsKey(id)) {
+                        events.reportEvent(
+                                WorkerEvent.newBuilder().setCorruptPartition(id.toKey()));
+                    }
+                });
     }
 
     private void dropPartition(StoredPartition partition, String reason) {

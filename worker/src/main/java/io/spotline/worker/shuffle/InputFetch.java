@@ -189,8 +189,7 @@ public final class InputFetch {
                 continue;
             }
             Peer holder = selectHolder(slice);
-            if (!slice.failedWorkerIds.contains(context.workerId())
-                    && context.partitions().findPartition(getId(slice), getDigest(slice)) != null) {
+            if (!slice.failedWorkerIds.contains(context.workerId()) && isLocal(slice)) {
                 localSlices.add(slice);
             } else if (holder != null) {
                 HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
@@ -214,6 +213,13 @@ public final class InputFetch {
         if (!localSlices.isEmpty()) {
             readLocalSlices(localSlices);
         }
+    }
+
+    // If the table is wrong about this worker, the failed read reports that to the leader.
+    private boolean isLocal(Slice slice) {
+        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
+        return (primary != null && primary.getWorkerId() == context.workerId())
+                || context.partitions().findPartition(getId(slice), getDigest(slice)) != null;
     }
 
     private @Nullable Peer selectHolder(Slice slice) {

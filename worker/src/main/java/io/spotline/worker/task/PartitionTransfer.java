@@ -55,6 +55,9 @@ final class PartitionTransfer {
     void startTransfer(Runnable finishListener) {
         // Looking the partition up here orders it before the leader's later deletions.
         StoredPartition existing = partitions.findPartition(id, transfer.getDigest());
+        if (existing == null && transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+            partitions.reportIfAbsent(id);
+        }
         services.getLoop()
                 .runBlocking(
                         () -> cancellation.runInterruptibly(() -> runTransfer(existing)),

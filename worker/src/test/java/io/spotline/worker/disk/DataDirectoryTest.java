@@ -15,7 +15,8 @@ class DataDirectoryTest {
     void deletesOnlyTheDirectoriesOfDeadWorkers() throws IOException {
         Path userDirectory = Files.createDirectory(parent.resolve("reads"));
         Path userFile = Files.createFile(userDirectory.resolve("worker.lock"));
-        Path withoutLock = Files.createDirectory(parent.resolve("spotline-worker-000000000000000a"));
+        Path withoutLock =
+                Files.createDirectory(parent.resolve("spotline-worker-000000000000000a"));
         Files.createSymbolicLink(parent.resolve("spotline-worker-000000000000000b"), userDirectory);
         Path dead = Files.createDirectory(parent.resolve("spotline-worker-000000000000000c"));
         Files.createFile(dead.resolve("worker.lock"));

@@ -21,8 +21,6 @@ class PeerConnectionTest {
     private static final ReadRequest REQUEST =
             ReadRequest.newBuilder().addDigests(1).addDigests(2).setResumeOffset(2).build();
 
-    
-
     /** Feeds {@code input} and then closes; asserts that the handler is called exactly once. */
     private static List<ReadResponse> decodeInput(ByteBuf input) {
         List<ReadResponse> deliveries = new ArrayList<>();
