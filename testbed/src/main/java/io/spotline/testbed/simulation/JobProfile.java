@@ -82,7 +82,7 @@ public record JobProfile(String name, List<StageProfile> stages) {
                     Math.clamp(
                             Math.round(stage.taskCount() * growth),
                             1,
-                            PartitionCounts.MAX_TASK_COUNT);
+                            computeMaxTaskCount(stage.inputs(), scaledStages));
             scaledStages.add(
                     new StageProfile(
                             stage.name(),
@@ -104,6 +104,18 @@ public record JobProfile(String name, List<StageProfile> stages) {
 
     static StageInput createInput(int stageIndex, InputKind kind) {
         return StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
+    }
+
+    /** A stage never has more tasks than its narrow inputs have partitions. */
+    static int computeMaxTaskCount(List<StageInput> inputs, List<StageProfile> earlierStages) {
+        int narrowPartitionCount =
+                inputs.stream()
+                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_NARROW)
+                        .mapToInt(input -> earlierStages.get(input.getStageIndex()).taskCount())
+                        .sum();
+        return narrowPartitionCount > 0
+                ? Math.min(narrowPartitionCount, PartitionCounts.MAX_TASK_COUNT)
+                : PartitionCounts.MAX_TASK_COUNT;
     }
 
     private int chooseTaskCount(StageProfile stage, double dataScale) {

@@ -93,7 +93,14 @@ final class LocationTable {
         IntStream.range(0, stage.partitions.length).forEach(this::refreshPartition);
     }
 
-    void refreshPartition(int partitionIndex) {
+    void refreshHolder(int partitionIndex, SimulatedWorker holder) {
+        if (primaryHolders[partitionIndex] == holder
+                || alternateHolders[partitionIndex] == holder) {
+            refreshPartition(partitionIndex);
+        }
+    }
+
+    private void refreshPartition(int partitionIndex) {
         boolean isAvailable =
                 canServe(primaryHolders[partitionIndex], partitionIndex)
                         || canServe(alternateHolders[partitionIndex], partitionIndex);

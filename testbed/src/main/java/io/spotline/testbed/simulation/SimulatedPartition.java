@@ -63,10 +63,10 @@ final class SimulatedPartition {
                 .setStoredBytes(storedBytes);
     }
 
-    /** Call after a change to whether some worker can serve this partition. */
-    void refreshAvailability() {
+    /** Call after a change to whether {@code holder} can serve this partition. */
+    void refreshAvailability(SimulatedWorker holder) {
         for (int index = 0; index < stage.tables.size(); index++) {
-            stage.tables.get(index).refreshPartition(partitionIndex);
+            stage.tables.get(index).refreshHolder(partitionIndex, holder);
         }
     }
 

@@ -50,7 +50,7 @@ final class SimulatedWorker {
         this.workerId = workerId;
         this.slotIndex = slotIndex;
         startMicros = cluster.clock.getNowMicros();
-        disk = new WorkerDisk(cluster.fleet.diskBudgetBytes(), cluster.meter);
+        disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
         tasks = new TaskRunner(cluster, this, warmupSeconds);
         transfers = new TransferRunner(cluster, this);
@@ -198,6 +198,7 @@ final class SimulatedWorker {
 
     /** Replaces the connection, if any, by a new one that starts with a registration. */
     void connectToLeader() {
+        closeAtLeaderAfter(cluster.control.detectionSeconds());
         double delaySeconds = cluster.control.messageSeconds() * cluster.random.nextDouble();
         Connection newConnection = new Connection(this, cluster.clock, delaySeconds);
         connection = newConnection;

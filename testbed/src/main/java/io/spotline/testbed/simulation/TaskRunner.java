@@ -199,10 +199,15 @@ final class TaskRunner {
         attempt.pendingStepCount = 1;
         worker.scheduleAfter(
                 taskSeconds + warmupSeconds,
-                () ->
+                () -> {
+                    if (copyDelaySeconds > startCopyDelaySeconds) {
                         worker.scheduleAfter(
                                 copyDelaySeconds - startCopyDelaySeconds,
-                                () -> finishStep(attempt)));
+                                () -> finishStep(attempt));
+                    } else {
+                        finishStep(attempt);
+                    }
+                });
         StageProfile profile = attempt.partition.stage.profile;
         if (profile.sourceBytes() > 0) {
             attempt.pendingStepCount++;

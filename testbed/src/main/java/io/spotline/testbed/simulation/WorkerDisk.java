@@ -23,12 +23,14 @@ final class WorkerDisk {
         }
     }
 
+    private final SimulatedWorker worker;
     private final double budgetBytes;
     private final Meter meter;
     private final List<Replica> replicas = new ArrayList<>();
     private long usedBytes;
 
-    WorkerDisk(double budgetBytes, Meter meter) {
+    WorkerDisk(SimulatedWorker worker, double budgetBytes, Meter meter) {
+        this.worker = worker;
         this.budgetBytes = budgetBytes;
         this.meter = meter;
     }
@@ -65,7 +67,7 @@ final class WorkerDisk {
         replicas.add(replica);
         usedBytes += getFileBytes(partition);
         meter.peakDiskBytes = Math.max(meter.peakDiskBytes, usedBytes);
-        partition.refreshAvailability();
+        partition.refreshAvailability(worker);
         return true;
     }
 
@@ -89,7 +91,7 @@ final class WorkerDisk {
         replicas.set(replica.listIndex, lastReplica);
         replicas.removeLast();
         usedBytes -= getFileBytes(partition);
-        partition.refreshAvailability();
+        partition.refreshAvailability(worker);
     }
 
     void removeReplicas(Predicate<SimulatedJob> jobFilter) {
@@ -103,7 +105,7 @@ final class WorkerDisk {
 
     /** Call when the worker stops or resumes serving its files. */
     void refreshAvailability() {
-        replicas.forEach(replica -> replica.content.partition().refreshAvailability());
+        replicas.forEach(replica -> replica.content.partition().refreshAvailability(worker));
     }
 
     private static long getFileBytes(SimulatedPartition partition) {

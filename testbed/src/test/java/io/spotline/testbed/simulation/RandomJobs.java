@@ -1,0 +1,108 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.StageInput;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Generates random stage graphs with all input kinds, unions and several sinks. */
+final class RandomJobs {
+    private RandomJobs() {}
+
+    static JobProfile generateJob(SplittableRandom random) {
+        int innerStageCount = random.nextInt(1, 10);
+        int maxTaskCount = random.nextInt(2, 30);
+        double maxTaskSeconds = random.nextDouble(0.2, 10);
+        List<StageProfile> stages = new ArrayList<>();
+        Set<Integer> unreadStages = new LinkedHashSet<>();
+        while (stages.size() < innerStageCount || !unreadStages.isEmpty()) {
+            int stageIndex = stages.size();
+            boolean mustBeSink = stageIndex >= innerStageCount;
+            List<StageInput> inputs =
+                    generateInputs(random, stages, List.copyOf(unreadStages), mustBeSink);
+            inputs.forEach(input -> unreadStages.remove(input.getStageIndex()));
+            OutputKind outputKind;
+            if (mustBeSink || random.nextInt(10) == 0) {
+                outputKind = OutputKind.OUTPUT_KIND_SINK;
+            } else {
+                outputKind =
+                        random.nextInt(3) == 0
+                                ? OutputKind.OUTPUT_KIND_PARTITIONED
+                                : OutputKind.OUTPUT_KIND_SHUFFLED;
+                unreadStages.add(stageIndex);
+            }
+            int taskCount =
+                    Math.min(
+                            random.nextInt(maxTaskCount) + 1,
+                            JobProfile.computeMaxTaskCount(inputs, stages));
+            double storedBytes =
+                    random.nextInt(20) == 0 ? 0 : taskCount * random.nextDouble(1e3, 20e6);
+            stages.add(
+                    new StageProfile(
+                            "stage-" + stageIndex,
+                            inputs,
+                            outputKind,
+                            taskCount,
+                            inputs.isEmpty() && random.nextInt(5) > 0 ? taskCount * 10e6 : 0,
+                            2 * storedBytes,
+                            storedBytes,
+                            taskCount * maxTaskSeconds * random.nextDouble(0.05, 1),
+                            random.nextDouble(0.9),
+                            0));
+        }
+        return new JobProfile("random", stages);
+    }
+
+    private static List<StageInput> generateInputs(
+            SplittableRandom random,
+            List<StageProfile> stages,
+            List<Integer> unreadStages,
+            boolean mustBeSink) {
+        List<Integer> readableStages =
+                IntStream.range(0, stages.size())
+                        .filter(index -> !stages.get(index).isSink())
+                        .boxed()
+                        .toList();
+        List<StageInput> inputs = new ArrayList<>();
+        if (readableStages.isEmpty()) {
+            return inputs;
+        }
+        if (mustBeSink || random.nextInt(6) > 0) {
+            int firstIndex =
+                    chooseElement(random, unreadStages.isEmpty() ? readableStages : unreadStages);
+            InputKind kind = chooseMainKind(stages.get(firstIndex));
+            inputs.add(JobProfile.createInput(firstIndex, kind));
+            List<Integer> compatibleStages =
+                    readableStages.stream()
+                            .filter(index -> chooseMainKind(stages.get(index)) == kind)
+                            .toList();
+            while (random.nextInt(3) == 0) {
+                inputs.add(JobProfile.createInput(chooseElement(random, compatibleStages), kind));
+            }
+        }
+        while (random.nextInt(4) == 0) {
+            inputs.add(
+                    JobProfile.createInput(
+                            chooseElement(random, readableStages),
+                            random.nextBoolean()
+                                    ? InputKind.INPUT_KIND_BROADCAST
+                                    : InputKind.INPUT_KIND_SUMMARY));
+        }
+        return inputs;
+    }
+
+    private static InputKind chooseMainKind(StageProfile input) {
+        return input.outputKind() == OutputKind.OUTPUT_KIND_SHUFFLED
+                ? InputKind.INPUT_KIND_SHUFFLE
+                : InputKind.INPUT_KIND_NARROW;
+    }
+
+    static <T> T chooseElement(SplittableRandom random, List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

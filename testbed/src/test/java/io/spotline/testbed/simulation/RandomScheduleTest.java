@@ -1,0 +1,58 @@
+package io.spotline.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.scheduler.ClusterScheduler;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * {@code -Dspotline.seedCount=10000} runs more schedules. {@code -Dspotline.seed=N} runs one, and
+ * prints every message and event.
+ */
+class RandomScheduleTest {
+    private static final int DEFAULT_SEED_COUNT = 400;
+    private static final int MAX_LISTED_FAILURE_COUNT = 40;
+
+    @Test
+    void keepsPromisesUnderRandomFaults() {
+        Long debugSeed = Long.getLong("spotline.seed");
+        if (debugSeed != null) {
+            RandomSchedule schedule = new RandomSchedule(debugSeed, ClusterScheduler::new);
+            schedule.cluster.timeline.includesMessages = true;
+            schedule.cluster.timeline.startOutput(System.out::println, 10);
+            schedule.runSchedule();
+            return;
+        }
+        List<String> failures =
+                LongStream.range(0, Integer.getInteger("spotline.seedCount", DEFAULT_SEED_COUNT))
+                        .parallel()
+                        .mapToObj(RandomScheduleTest::findFailure)
+                        .flatMap(Optional::stream)
+                        .toList();
+        assertThat(failures)
+                .withFailMessage(
+                        "%d schedules failed:%n%s",
+                        failures.size(),
+                        failures.stream()
+                                .limit(MAX_LISTED_FAILURE_COUNT)
+                                .collect(Collectors.joining("\n")))
+                .isEmpty();
+    }
+
+    static Optional<String> findFailure(long seed) {
+        RandomSchedule schedule = new RandomSchedule(seed, ClusterScheduler::new);
+        try {
+            schedule.runSchedule();
+            return Optional.empty();
+        } catch (RuntimeException | AssertionError e) {
+            String origin = e.getStackTrace().length == 0 ? "" : " at " + e.getStackTrace()[0];
+            return Optional.of(
+                    "seed %d, time %.2f s: %s%s"
+                            .formatted(seed, schedule.cluster.clock.getNowSeconds(), e, origin));
+        }
+    }
+}
