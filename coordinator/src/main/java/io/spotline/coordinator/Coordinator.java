@@ -1,28 +1,219 @@
 package io.spotline.coordinator;
 
+import io.spotline.coordinator.leader.LeaderContext;
+import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.coordinator.leader.LeadershipMonitor;
+import io.spotline.coordinator.leader.WorkerEndpoint;
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.DataDirectory;
+import io.spotline.coordinator.replication.GroupRegistry;
+import io.spotline.coordinator.replication.MemberSupervisor;
+import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.coordinator.replication.RaftSettings;
+import io.spotline.coordinator.rest.CoordinatorView;
+import io.spotline.coordinator.rest.RestServer;
+import io.spotline.coordinator.submission.JarRepository;
+import io.spotline.coordinator.submission.SubmissionPlanner;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.protocol.transport.ControlServer;
+import io.spotline.protocol.transport.ControlTimeouts;
+import io.spotline.protocol.transport.Transport;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One member of the coordinator group. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Coordinator implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration THREAD_STOP_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_NETWORK_THREAD_COUNT = 4;
+
+    @FunctionalInterface
+    private interface Loop {
+        void runLoop() throws IOException, InterruptedException;
+    }
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
     private Coordinator() {}
 
-    /** Binds the ports and returns; the member joins its group in the background. */
+    /** Binds the API and worker ports and returns; the member joins its group in the background. */
     public static Coordinator start(CoordinatorConfig config) throws IOException {
-        throw new IOException("the coordinator is not implemented: " + config.address());
+        return start(config, ObjectStores.createDefault());
+    }
+
+    /** Like {@link #start(CoordinatorConfig)}, with a store client that the coordinator closes. */
+    public static Coordinator start(CoordinatorConfig config, ObjectStore store) throws IOException {
+        return start(config, CoordinatorEnvironment.createDefault(store));
+    }
+
+    static Coordinator start(CoordinatorConfig config, CoordinatorEnvironment environment)
+            throws IOException {
+        Coordinator coordinator = new Coordinator();
+        try {
+            coordinator.startComponents(config, environment);
+            return coordinator;
+        } catch (IOException | RuntimeException e) {
+            coordinator.close();
+            throw e;
+        }
     }
 
     /**
-     * Fences the group that uses {@code storeUri} and returns the new group epoch. Coordinators
-     * that start afterwards form a new group from the decision log alone.
+     * Fences the group that uses {@code storeUri} and returns the new group epoch. The running
+     * coordinators, and those that start later, form a new group from the decision log alone.
      */
     public static int recoverGroup(String storeUri) throws IOException {
-        throw new IOException("recovery is not implemented: " + storeUri);
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            return new GroupRegistry(store, createLayout(storeUri)).recoverGroup();
+        }
+    }
+
+    private static StoreLayout createLayout(String storeUri) {
+        return new StoreLayout(StorageUris.resolveUri(storeUri, Path.of("").toAbsolutePath()));
+    }
+
+    private synchronized void startComponents(CoordinatorConfig config, CoordinatorEnvironment environment)
+            throws IOException {
+        ObjectStore store = addResource(environment.store());
+        Credentials credentials = Credentials.loadBundle(config.credentialsPath());
+        StoreLayout layout = createLayout(config.storeUri());
+        GroupRegistry registry = new GroupRegistry(store, layout);
+        DataDirectory dataDirectory = addResource(new DataDirectory(config.dataDirectory()));
+        JarRepository jars = new JarRepository(store, layout, dataDirectory.createTemporaryDirectory());
+        LeadershipMonitor leadership =
+                new LeadershipMonitor(
+                        new LeaderContext(
+                                store,
+                                layout,
+                                registry,
+                                new SubmissionPlanner(store, layout, jars),
+                                environment.schedulerFactory(),
+                                config.minWorkerCount(),
+                                config.workerTimeout(),
+                                environment.cleanupDelays()));
+        RaftSettings raftSettings =
+                new RaftSettings(config.address(), credentials, config.electionTimeout(), environment.snapshotInterval());
+        MemberSupervisor supervisor =
+                new MemberSupervisor(raftSettings, config.groupAddresses(), dataDirectory, registry, leadership::signalChange);
+        CoordinatorView view = new View(config.address(), supervisor, leadership);
+        WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader);
+        addResource(new RestServer(config.address(), credentials, view, jars));
+        startWorkerServer(config, credentials, workerEndpoint);
+        startLoop("leadership", () -> leadership.monitorLeadership(supervisor, workerEndpoint), leadership::requestStop);
+        startLoop("membership", supervisor::superviseMember, supervisor::requestStop);
+    }
+
+    private void startWorkerServer(
+            CoordinatorConfig config, Credentials credentials, WorkerEndpoint workerEndpoint)
+            throws IOException {
+        int threadCount =
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_NETWORK_THREAD_COUNT);
+        Transport transport = addResource(new Transport(credentials, "worker-endpoint", threadCount));
+        Duration heartbeatInterval =
+                Collections.min(List.of(MAX_HEARTBEAT_INTERVAL, config.workerTimeout().dividedBy(4)));
+        addResource(
+                ControlServer.start(
+                        transport,
+                        new InetSocketAddress(config.address().host(), config.address().getWorkerPort()),
+                        new ControlTimeouts(heartbeatInterval, config.workerTimeout()),
+                        workerEndpoint));
+    }
+
+    private void startLoop(String name, Loop loop, Runnable stopRequest) {
+        Thread thread = Thread.ofPlatform().daemon().name(name).start(() -> runLoop(loop));
+        addResource(
+                () -> {
+                    stopRequest.run();
+                    // Only a thread that is blocked in a remote call needs the interrupt.
+                    if (!thread.join(THREAD_STOP_TIMEOUT)) {
+                        thread.interrupt();
+                        thread.join();
+                    }
+                });
+    }
+
+    private void runLoop(Loop loop) {
+        try {
+            loop.runLoop();
+        } catch (InterruptedException e) {
+            LOG.debug("the coordinator is closing", e);
+        } catch (IOException | RuntimeException | Error e) {
+            if (termination.completeExceptionally(e)) {
+                LOG.error("the coordinator stops: {}", e.toString());
+                Thread.ofPlatform().name("coordinator-close").start(this::close);
+            }
+        }
+    }
+
+    private synchronized <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
     }
 
     /** Blocks until this coordinator is closed, and throws the error that stopped it, if any. */
-    public void awaitTermination() throws IOException, InterruptedException {}
+    public void awaitTermination() throws IOException, InterruptedException {
+        try {
+            termination.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        }
+    }
 
     @Override
-    public void close() {}
+    public synchronized void close() {
+        termination.complete(true);
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("cannot close a component of the coordinator", e);
+            }
+        }
+    }
+
+    private record View(
+            CoordinatorAddress address, MemberSupervisor supervisor, LeadershipMonitor leadership)
+            implements CoordinatorView {
+        @Override
+        public Optional<LeaderService> findLeaderService() {
+            return leadership.findService();
+        }
+
+        @Override
+        public Optional<CoordinatorAddress> findOtherLeader() {
+            return supervisor
+                    .findMember()
+                    .flatMap(RaftMember::findLeaderAddress)
+                    .filter(leader -> !leader.equals(address));
+        }
+
+        @Override
+        public CoordinatorStatus getStatus() {
+            Optional<RaftMember> member = supervisor.findMember();
+            String role = member.filter(RaftMember::isVoter).isPresent() ? "follower" : "joining";
+            return CoordinatorStatus.newBuilder()
+                    .setCoordinatorId(member.map(RaftMember::getMemberId).orElse(""))
+                    .setApiAddress(address.toString())
+                    .setRole(findLeaderService().isPresent() ? "leader" : role)
+                    .build();
+        }
+    }
 }

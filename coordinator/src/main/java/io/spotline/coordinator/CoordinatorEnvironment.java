@@ -1,0 +1,26 @@
+package io.spotline.coordinator;
+
+import io.spotline.coordinator.leader.LeaderContext;
+import io.spotline.coordinator.replication.RaftSettings;
+import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** The parts of a coordinator that users do not configure. The coordinator closes {@code store}. */
+record CoordinatorEnvironment(
+        ObjectStore store,
+        Function<SchedulerConfig, Scheduler> schedulerFactory,
+        int snapshotInterval,
+        List<Duration> cleanupDelays) {
+    static CoordinatorEnvironment createDefault(ObjectStore store) {
+        return new CoordinatorEnvironment(
+                store,
+                ClusterScheduler::new,
+                RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
+                LeaderContext.DEFAULT_CLEANUP_DELAYS);
+    }
+}

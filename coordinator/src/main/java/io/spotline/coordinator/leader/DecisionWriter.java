@@ -1,0 +1,178 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.metadata.UnusableStateException;
+import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.protocol.message.StatePosition;
+import io.spotline.protocol.message.TenureStart;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a tenure from the decision log, and then copies committed records to it on request. */
+final class DecisionWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(DecisionWriter.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final long MAX_LEADER_EPOCH = (1 << 27) - 1;
+
+    @FunctionalInterface
+    private interface StoreRequest<T> {
+        T sendRequest() throws IOException;
+    }
+
+    private final LeaderContext context;
+    private final RaftMember member;
+    private final MetadataState state;
+    private final RecordAppender appender;
+    private final DecisionLog log;
+    private final long tenureId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    private NumberedEntry lastEntry = DecisionLog.START;
+    private volatile long attemptedNumber;
+    private volatile long loggedSequence = -1;
+    private volatile boolean isRetrying;
+    private CompletableFuture<Boolean> nextFlush = new CompletableFuture<>();
+    private CompletableFuture<Boolean> runningFlush = nextFlush;
+    private boolean isFlushRequested;
+
+    DecisionWriter(LeaderContext context, RaftMember member, RecordAppender appender) {
+        this.context = context;
+        this.member = member;
+        this.appender = appender;
+        state = member.getState();
+        log = new DecisionLog(context.store(), context.layout());
+    }
+
+    /**
+     * Completes the log and returns the leader epoch. The epoch is in the log before any worker sees
+     * it, so it increases across recoveries too. Waits out an outage of the store.
+     */
+    long startTenure() throws IOException, InterruptedException {
+        NumberedEntry last =
+                retryRequest(
+                        () -> {
+                            context.registry().verifyGroup(member.getGroup());
+                            return log.readLastEntry(state.getDecisionNumberHint());
+                        });
+        if (last.entry().getGroupEpoch() > member.getGroup().getGroupEpoch()) {
+            throw new FencedException(last.number());
+        }
+        long leaderEpoch = Math.max(state.getLeaderEpoch(), last.getChanges().getLeaderEpoch()) + 1;
+        if (leaderEpoch > MAX_LEADER_EPOCH) {
+            throw new UnusableStateException("leaderEpoch=" + leaderEpoch + " is exhausted");
+        }
+        TenureStart.Builder start =
+                TenureStart.newBuilder().setTenureId(tenureId).setLeaderEpoch(leaderEpoch);
+        if (!state.containsPosition(last.getChanges().getPosition())) {
+            // A recovered group, or a quorum with outdated disks.
+            LOG.warn("restoring the metadata from decision log entry {}", last.number());
+            start.setRestoredState(retryRequest(() -> log.replayEntries(last)));
+        }
+        appender.commitTenureStart(start.build());
+        lastEntry = last;
+        appendEntry();
+        return leaderEpoch;
+    }
+
+    /** Serves {@link #requestFlush} and runs {@code flushListener} after each entry. */
+    void runWriter(Runnable flushListener) throws IOException, InterruptedException {
+        while (true) {
+            CompletableFuture<Boolean> flush = takeFlush();
+            if (state.getPosition().getSequence() != loggedSequence) {
+                appendEntry();
+                flushListener.run();
+            }
+            flush.complete(true);
+        }
+    }
+
+    private void appendEntry() throws IOException, InterruptedException {
+        NumberedEntry next =
+                DecisionLog.createNextEntry(lastEntry, member.getGroup().getGroupEpoch(), state);
+        StatePosition position = next.getChanges().getPosition();
+        if (position.getTenureId() != tenureId) {
+            throw Futures.createTenureEndedException();
+        }
+        attemptedNumber = next.number();
+        if (!retryRequest(() -> log.appendEntry(next))) {
+            throw new FencedException(next.number());
+        }
+        lastEntry = next;
+        loggedSequence = position.getSequence();
+        appender.setDecisionNumberHint(next.number());
+    }
+
+    private <T> T retryRequest(StoreRequest<T> request) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                T result = request.sendRequest();
+                isRetrying = false;
+                return result;
+            } catch (UnusableStateException e) {
+                throw e;
+            } catch (IOException e) {
+                if (!isRetrying && !Thread.currentThread().isInterrupted()) {
+                    LOG.warn("cannot use the decision log; retrying: {}", e.toString());
+                }
+                isRetrying = true;
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Returns a future that completes when all records committed so far are in the log. */
+    synchronized CompletableFuture<Boolean> requestFlush() {
+        isFlushRequested = true;
+        notifyAll();
+        return nextFlush.copy();
+    }
+
+    /** Returns once the record with {@code sequence} is in the log, however long that takes. */
+    void awaitLogged(long sequence) throws IOException, InterruptedException {
+        if (sequence > loggedSequence) {
+            Futures.awaitResult(requestFlush());
+        }
+    }
+
+    private synchronized CompletableFuture<Boolean> takeFlush()
+            throws IOException, InterruptedException {
+        while (!isFlushRequested) {
+            wait();
+        }
+        if (nextFlush.isDone()) {
+            throw Futures.createTenureEndedException();
+        }
+        isFlushRequested = false;
+        runningFlush = nextFlush;
+        nextFlush = new CompletableFuture<>();
+        return runningFlush;
+    }
+
+    long getLoggedSequence() {
+        return loggedSequence;
+    }
+
+    /** Returns whether the writer is retrying a failed request. */
+    boolean isRetrying() {
+        return isRetrying;
+    }
+
+    /** Sends one request to the store, and throws {@link FencedException} if the log has moved on. */
+    void probeLog() throws IOException {
+        long number = attemptedNumber;
+        if (log.containsEntry(number + 1) && number > 0 && number == attemptedNumber) {
+            throw new FencedException(number + 1);
+        }
+    }
+
+    /** Fails the pending and all later flushes. */
+    synchronized void close() {
+        runningFlush.completeExceptionally(Futures.createTenureEndedException());
+        nextFlush.completeExceptionally(Futures.createTenureEndedException());
+    }
+}

@@ -1,0 +1,207 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommittedOutput;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.OutputCommit;
+import io.spotline.storage.OutputConflictException;
+import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes decided commits and deletes released data, each once its record is in the decision log.
+ * A new leader starts from the first retained record, and so repeats whatever may be unfinished.
+ * Every deleted name contains the job's id, so no other job's data is affected.
+ */
+final class JobFinisher {
+    private static final Logger LOG = LoggerFactory.getLogger(JobFinisher.class);
+    private static final Duration PUBLICATION_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration DELETION_RETRY_DELAY = Duration.ofSeconds(5);
+    private static final int MAX_CONCURRENT_DELETION_COUNT = 4;
+
+    @FunctionalInterface
+    private interface Deletion {
+        void deleteObjects() throws IOException;
+    }
+
+    private final Leader leader;
+    private final LeaderContext context;
+    private final MetadataState state;
+    private final OutputPublisher publisher;
+    private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
+    private final Map<Long, String> publicationProblemsByJobId = new ConcurrentHashMap<>();
+    private long handledSequence;
+
+    JobFinisher(Leader leader, LeaderContext context) {
+        this.leader = leader;
+        this.context = context;
+        state = leader.getState();
+        publisher = new OutputPublisher(context.store());
+    }
+
+    /** Returns why the job's publication is being retried. */
+    Optional<String> findPublicationProblem(long jobId) {
+        return Optional.ofNullable(publicationProblemsByJobId.get(jobId));
+    }
+
+    /** Starts the work that follows from the records committed since the last call. */
+    synchronized void handleNewRecords() {
+        for (StateRecord committed : state.getRecordsAfter(handledSequence)) {
+            handledSequence = committed.getSequence();
+            MetadataRecord record = committed.getRecord();
+            switch (record.getRecordCase()) {
+                case COMMIT_DECIDED -> startTask(committed, job -> publishJob(job, record));
+                case CHECKPOINT_RELEASED -> startTask(committed, job -> deleteCheckpoint(job, record));
+                case JOB_ENDED -> startTask(committed, job -> cleanJob(job, record));
+                default -> {}
+            }
+        }
+    }
+
+    @FunctionalInterface
+    private interface JobTask {
+        void runTask(JobDefinition job) throws IOException, InterruptedException;
+    }
+
+    private void startTask(StateRecord decision, JobTask task) {
+        state.findJob(decision.getRecord().getJobId())
+                .filter(job -> !job.isCleaned())
+                .map(JobMetadata::getDefinition)
+                .ifPresent(
+                        job ->
+                                leader.startTask(
+                                        () -> {
+                                            leader.getDecisions().awaitLogged(decision.getSequence());
+                                            task.runTask(job);
+                                        }));
+    }
+
+    private void publishJob(JobDefinition job, MetadataRecord decision)
+            throws IOException, InterruptedException {
+        long jobId = job.getJobId();
+        List<OutputCommit.Output> outputs =
+                decision.getCommitDecided().getOutputsList().stream()
+                        .map(JobFinisher::convertOutput)
+                        .toList();
+        Optional<Failure> failure =
+                publishOutput(new OutputCommit(job.getOutputUri(), jobId, outputs));
+        JobReport.Builder report =
+                leader.getReporter().createReport(jobId).toBuilder()
+                        .clearStallReason()
+                        .setState(failure.isEmpty() ? JobStates.COMPLETED : JobStates.FAILED);
+        failure.ifPresent(report::setFailure);
+        leader.getAppender().commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
+        publicationProblemsByJobId.remove(jobId);
+    }
+
+    /** Retries every error after which the output may be published or may still become so. */
+    private Optional<Failure> publishOutput(OutputCommit commit) throws InterruptedException {
+        while (true) {
+            try {
+                publisher.publishOutput(commit);
+                return Optional.empty();
+            } catch (OutputConflictException | ObjectNotFoundException | ObjectChangedException e) {
+                String message = "cannot publish " + commit.outputUri() + ": " + e.getMessage();
+                return Optional.of(Failure.newBuilder().setMessage(message).build());
+            } catch (IOException e) {
+                String problem = "cannot publish the output; retrying: " + e;
+                if (!Thread.currentThread().isInterrupted()
+                        && publicationProblemsByJobId.put(commit.jobId(), problem) == null) {
+                    leader.getAppender().proposeLogMessage(commit.jobId(), problem);
+                }
+                Thread.sleep(PUBLICATION_RETRY_DELAY);
+            }
+        }
+    }
+
+    private static OutputCommit.Output convertOutput(CommittedOutput output) {
+        List<OutputCommit.Part> parts =
+                IntStream.range(0, output.getObjectIdsCount())
+                        .mapToObj(
+                                index ->
+                                        new OutputCommit.Part(
+                                                output.getObjectIds(index),
+                                                output.getLengths(index),
+                                                output.getDigests(index)))
+                        .toList();
+        return new OutputCommit.Output(output.getOutputName(), output.getFileSuffix(), parts);
+    }
+
+    private void deleteCheckpoint(JobDefinition job, MetadataRecord release)
+            throws InterruptedException {
+        String directoryUri =
+                StorageUris.joinUri(
+                        job.getCheckpointUri(),
+                        Integer.toString(release.getCheckpointReleased().getStageIndex()));
+        retryDeletion(job, () -> context.store().deletePrefix(directoryUri));
+    }
+
+    private void cleanJob(JobDefinition job, MetadataRecord end)
+            throws IOException, InterruptedException {
+        Duration elapsed =
+                Duration.of(leader.getClock().getNowMicros() - end.getTimeMicros(), ChronoUnit.MICROS);
+        Duration previousDelay = elapsed.isNegative() ? Duration.ZERO : elapsed;
+        for (Duration delay : context.cleanupDelays()) {
+            if (delay.compareTo(previousDelay) > 0) {
+                Thread.sleep(delay.minus(previousDelay));
+                previousDelay = delay;
+            }
+            retryDeletion(
+                    job, () -> publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId()));
+            retryDeletion(job, () -> context.store().deletePrefix(job.getCheckpointUri()));
+        }
+        leader.getAppender()
+                .commitProposal(
+                        StateRecord.newBuilder()
+                                .setRecord(leader.getClock().createRecord(job.getJobId()))
+                                .setCleaned(true)
+                                .build());
+    }
+
+    private void retryDeletion(JobDefinition job, Deletion deletion) throws InterruptedException {
+        while (!tryDeletion(job, deletion)) {
+            Thread.sleep(DELETION_RETRY_DELAY);
+        }
+    }
+
+    /** Returns false if the store is unavailable. Other errors are left to the next pass. */
+    private boolean tryDeletion(JobDefinition job, Deletion deletion) throws InterruptedException {
+        deletionPermits.acquire();
+        try {
+            deletion.deleteObjects();
+            return true;
+        } catch (IOException e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            LOG.warn(
+                    "cannot delete temporary data of job {}: {}",
+                    Identifiers.formatId(job.getJobId()),
+                    e.toString());
+            return !(e instanceof StoreUnavailableException);
+        } finally {
+            deletionPermits.release();
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.SchedulerEvent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads and components of one tenure. */
+final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+    private static final long TICK_MICROS = 50_000;
+    private static final long ACCOUNTING_INTERVAL_MICROS = 1_000_000;
+    // Also the time in which a job that crashes every scheduler can be cancelled.
+    private static final Duration SCHEDULER_RESTART_DELAY = Duration.ofSeconds(1);
+
+    @FunctionalInterface
+    interface Task {
+        void runTask() throws IOException, InterruptedException;
+    }
+
+    private final LeaderContext context;
+    private final RaftMember member;
+    private final WorkerEndpoint workerEndpoint;
+    private final Consumer<Throwable> failureListener;
+    private final LeaderClock clock;
+    private final RecordAppender appender;
+    private final DecisionWriter decisions;
+    private final StoreProbe storeProbe;
+    private final JobFinisher finisher;
+    private final JobReporter reporter;
+    private final Thread appenderThread;
+    private final Thread schedulerThread;
+    private final ExecutorService tasks =
+            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("leader-task-", 0).factory());
+    private volatile @Nullable SchedulerLoop loop;
+    private volatile boolean isClosed;
+
+    /** {@code failureListener} learns of errors after which the tenure must be closed. */
+    Leader(
+            LeaderContext context,
+            RaftMember member,
+            long term,
+            WorkerEndpoint workerEndpoint,
+            Consumer<Throwable> failureListener) {
+        this.context = context;
+        this.member = member;
+        this.workerEndpoint = workerEndpoint;
+        this.failureListener = failureListener;
+        clock = new LeaderClock(member.getState());
+        appender = new RecordAppender(member, term, clock);
+        decisions = new DecisionWriter(context, member, appender);
+        storeProbe = new StoreProbe(decisions);
+        finisher = new JobFinisher(this, context);
+        reporter = new JobReporter(this);
+        appenderThread = createThread("raft-appender", () -> appender.runAppender(this::handleCommit));
+        schedulerThread = createThread("scheduler", this::runScheduler);
+    }
+
+    void start() {
+        appenderThread.start();
+        startTask(this::runDecisionWriter);
+        startTask(storeProbe::runRequests);
+        startTask(() -> storeProbe.runMonitor(this::handleStoreReachability));
+    }
+
+    private void runDecisionWriter() throws IOException, InterruptedException {
+        SchedulerConfig config =
+                new SchedulerConfig(
+                        decisions.startTenure(),
+                        context.minWorkerCount(),
+                        TimeUnit.MICROSECONDS.convert(context.workerTimeout()),
+                        TICK_MICROS,
+                        ACCOUNTING_INTERVAL_MICROS);
+        SchedulerLoop newLoop =
+                new SchedulerLoop(
+                        context.schedulerFactory().apply(config),
+                        config,
+                        getState().getRestoreEpoch(),
+                        clock,
+                        appender,
+                        new RecordFeed(getState(), decisions));
+        startLoop(newLoop);
+        decisions.runWriter(newLoop::postRecords);
+    }
+
+    private synchronized void startLoop(SchedulerLoop newLoop) {
+        if (isClosed) {
+            return;
+        }
+        LOG.info("member {} leads with epoch {}", member.getMemberId(), newLoop.getLeaderEpoch());
+        loop = newLoop;
+        if (!storeProbe.isReachable()) {
+            handleStoreReachability(false);
+        }
+        for (JobMetadata job : getState().getJobs()) {
+            if (!job.isEnded()) {
+                appender.proposeLogMessage(
+                        job.getJobId(),
+                        "coordinator %s took over with leader epoch %d"
+                                .formatted(member.getMemberId(), newLoop.getLeaderEpoch()));
+            }
+        }
+        schedulerThread.start();
+        workerEndpoint.setLoop(newLoop);
+        finisher.handleNewRecords();
+        notifyAll();
+    }
+
+    /** Returns true once the scheduler has started, or false if the store is unreachable first. */
+    synchronized boolean awaitSchedulerStart() throws IOException, InterruptedException {
+        while (!isClosed && loop == null && storeProbe.isReachable()) {
+            wait();
+        }
+        if (isClosed) {
+            throw Futures.createTenureEndedException();
+        }
+        return loop != null;
+    }
+
+    private void runScheduler() throws InterruptedException {
+        try {
+            Objects.requireNonNull(loop).runLoop();
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            LOG.error("the scheduler failed; recreating it from the replicated records", e);
+            for (JobMetadata job : getState().getJobs()) {
+                if (!job.isEnded()) {
+                    appender.proposeLogMessage(job.getJobId(), "the scheduler failed: " + e);
+                }
+            }
+            Thread.sleep(SCHEDULER_RESTART_DELAY);
+            throw new IllegalStateException("the scheduler failed: " + e);
+        }
+    }
+
+    private void handleCommit() {
+        SchedulerLoop currentLoop = loop;
+        if (currentLoop != null) {
+            currentLoop.postRecords();
+            finisher.handleNewRecords();
+        }
+        synchronized (this) {
+            notifyAll();
+        }
+    }
+
+    private synchronized void handleStoreReachability(boolean isReachable) {
+        notifyAll();
+        SchedulerLoop currentLoop = loop;
+        if (currentLoop != null) {
+            currentLoop.postEvent(new SchedulerEvent.StoreReachabilityChanged(isReachable));
+        }
+    }
+
+    /** Returns when the job has ended, the tenure has ended, or {@code timeout} has passed. */
+    void awaitJobEnd(long jobId, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        synchronized (this) {
+            while (!isClosed
+                    && getState().isJobUnfinished(jobId)
+                    && System.nanoTime() - deadlineNanos < 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+            }
+        }
+    }
+
+    /** Returns {@code fallback} while no scheduler runs. */
+    <T> T queryScheduler(BiFunction<Scheduler, Long, T> query, T fallback)
+            throws IOException, InterruptedException {
+        SchedulerLoop currentLoop = loop;
+        return currentLoop == null ? fallback : currentLoop.queryScheduler(query, fallback);
+    }
+
+    /** Runs {@code task} on a virtual thread until the tenure ends. Its failure ends the tenure. */
+    void startTask(Task task) {
+        try {
+            tasks.execute(() -> runGuarded(task));
+        } catch (RejectedExecutionException e) {
+            LOG.debug("the next leader will start the task", e);
+        }
+    }
+
+    private Thread createThread(String name, Task task) {
+        return Thread.ofPlatform().daemon().name(name).unstarted(() -> runGuarded(task));
+    }
+
+    private void runGuarded(Task task) {
+        try {
+            task.runTask();
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            if (!isClosed) {
+                failureListener.accept(e);
+            }
+        }
+    }
+
+    RaftMember getMember() {
+        return member;
+    }
+
+    MetadataState getState() {
+        return member.getState();
+    }
+
+    LeaderClock getClock() {
+        return clock;
+    }
+
+    RecordAppender getAppender() {
+        return appender;
+    }
+
+    DecisionWriter getDecisions() {
+        return decisions;
+    }
+
+    JobFinisher getFinisher() {
+        return finisher;
+    }
+
+    JobReporter getReporter() {
+        return reporter;
+    }
+
+    boolean isStoreReachable() {
+        return storeProbe.isReachable();
+    }
+
+    /** Returns once no proposal of this tenure is in flight, so that the next can start. */
+    void close() throws InterruptedException {
+        synchronized (this) {
+            isClosed = true;
+            workerEndpoint.setLoop(null);
+            notifyAll();
+        }
+        appender.close();
+        decisions.close();
+        schedulerThread.interrupt();
+        tasks.shutdownNow();
+        appenderThread.join();
+    }
+}

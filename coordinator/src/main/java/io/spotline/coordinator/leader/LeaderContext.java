@@ -1,0 +1,30 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.GroupRegistry;
+import io.spotline.coordinator.submission.SubmissionPlanner;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What all tenures of one coordinator share.
+ *
+ * @param cleanupDelays the times after a job's end at which its temporary data is deleted. The later
+ *     passes remove the uploads of workers that learned of the end late.
+ */
+public record LeaderContext(
+        ObjectStore store,
+        StoreLayout layout,
+        GroupRegistry registry,
+        SubmissionPlanner planner,
+        Function<SchedulerConfig, Scheduler> schedulerFactory,
+        int minWorkerCount,
+        Duration workerTimeout,
+        List<Duration> cleanupDelays) {
+    public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
+            List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));
+}

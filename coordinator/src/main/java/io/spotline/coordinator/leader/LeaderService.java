@@ -1,0 +1,217 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.submission.ErrorCode;
+import io.spotline.coordinator.submission.RequestRefusedException;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobList;
+import io.spotline.protocol.message.JobLog;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.scheduler.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The operations of the REST API. Every result is confirmed by a Raft commit, so a deposed leader
+ * throws {@link io.spotline.coordinator.replication.NotLeaderException} instead of answering.
+ */
+public final class LeaderService {
+    private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(20);
+
+    private final Leader leader;
+    private final LeaderContext context;
+    private final MetadataState state;
+    private final RecordAppender appender;
+    private final JobReporter reporter;
+
+    LeaderService(Leader leader, LeaderContext context) {
+        this.leader = leader;
+        this.context = context;
+        state = leader.getState();
+        appender = leader.getAppender();
+        reporter = leader.getReporter();
+    }
+
+    /** Returns once the submission is in the decision log. */
+    public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
+        long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        JobSubmitted submission = context.planner().createSubmission(request, jobId);
+        awaitRestoredState();
+        try {
+            if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
+                commitSubmission(submission);
+            }
+        } catch (RequestRefusedException e) {
+            // A concurrent request with the same key may have reserved or published the output.
+            appender.confirmLeadership();
+            if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
+                throw e;
+            }
+        }
+        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(request.getIdempotencyKey());
+        if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
+            checkSameSubmission(keyOwner.get(), submission);
+            appender.confirmLeadership();
+            jobId = keyOwner.get().getJobId();
+        }
+        awaitDecision();
+        return reporter.createReport(jobId);
+    }
+
+    private void commitSubmission(JobSubmitted submission) throws IOException, InterruptedException {
+        JobDefinition definition = submission.getDefinition();
+        if (state.findOutputOwner(definition.getOutputUri()).isEmpty()) {
+            JobSubmitted pinned = context.planner().pinInputs(submission);
+            RecordOutcome outcome =
+                    appender.commitRecord(
+                            leader.getClock().createRecord(definition.getJobId()).setJobSubmitted(pinned));
+            if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
+                return;
+            }
+        }
+        String owner =
+                state.findOutputOwner(definition.getOutputUri())
+                        .map(ownerId -> "job " + Identifiers.formatId(ownerId))
+                        .orElse("another job");
+        throw ErrorCode.OUTPUT_RESERVED.createException(
+                "output %s equals, contains or is inside the output that %s has reserved"
+                        .formatted(definition.getOutputUri(), owner));
+    }
+
+    private static void checkSameSubmission(JobMetadata existing, JobSubmitted repeated)
+            throws RequestRefusedException {
+        JobDefinition expected = existing.getDefinition();
+        JobDefinition actual =
+                repeated.getDefinition().toBuilder()
+                        .setJobId(expected.getJobId())
+                        .setCheckpointUri(expected.getCheckpointUri())
+                        .build();
+        if (!actual.equals(expected)) {
+            throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
+                    "idempotency_key=%s belongs to job %s, which has another name, jar, class, arguments or output"
+                            .formatted(
+                                    repeated.getIdempotencyKey(),
+                                    Identifiers.formatId(expected.getJobId())));
+        }
+    }
+
+    /** Returns once the cancellation is in the decision log. Cancelling twice succeeds. */
+    public JobReport cancelJob(long jobId) throws IOException, InterruptedException {
+        awaitRestoredState();
+        confirmState();
+        JobReport.Builder report = reporter.createReport(jobId).toBuilder();
+        report.setState(JobStates.CANCELLED).clearStallReason();
+        appender.commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
+        JobReport result = reporter.createReport(jobId);
+        if (!result.getState().equals(JobStates.CANCELLED)) {
+            String reason =
+                    JobStates.isTerminal(result.getState())
+                            ? "it has " + result.getState()
+                            : "its commit has been decided";
+            throw ErrorCode.NOT_CANCELLABLE.createException(
+                    "job " + result.getJobId() + " cannot be cancelled: " + reason);
+        }
+        awaitDecision();
+        return result;
+    }
+
+    /** Waits up to {@code waitTime} for the job to end. */
+    public JobReport getJob(long jobId, Duration waitTime) throws IOException, InterruptedException {
+        leader.awaitJobEnd(jobId, waitTime);
+        // A final report never changes.
+        if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
+            confirmState();
+        }
+        return reporter.createReport(jobId);
+    }
+
+    public JobList listJobs() throws IOException, InterruptedException {
+        confirmState();
+        JobList.Builder list = JobList.newBuilder();
+        for (JobMetadata job : state.getJobs()) {
+            list.addJobs(
+                    reporter.createReport(job).toBuilder().clearStages().clearDecisions().clearTimeline());
+        }
+        return list.build();
+    }
+
+    public JobLog getJobLog(long jobId) throws IOException, InterruptedException {
+        confirmState();
+        return reporter.createLog(jobId);
+    }
+
+    public ClusterStatus getClusterStatus() throws IOException, InterruptedException {
+        appender.confirmLeadership();
+        return ClusterStatus.newBuilder()
+                .setLeaderId(leader.getMember().getMemberId())
+                .addAllCoordinators(leader.getMember().createMemberStatuses())
+                .addAllWorkers(leader.queryScheduler(Scheduler::createWorkerStatuses, List.of()))
+                .setStoreReachable(leader.isStoreReachable())
+                .setStoreUri(context.layout().storeUri())
+                .build();
+    }
+
+    public void setPrice(PriceChanged price) throws IOException, InterruptedException {
+        awaitRestoredState();
+        appender.commitRecord(leader.getClock().createRecord(0).setPriceChanged(price));
+    }
+
+    public RevocationStatistics getStatistics() throws IOException, InterruptedException {
+        confirmState();
+        return state.getClusterRecords().stream()
+                .filter(MetadataRecord::hasStatistics)
+                .map(MetadataRecord::getStatistics)
+                .findAny()
+                .orElse(RevocationStatistics.getDefaultInstance());
+    }
+
+    public void setStatistics(RevocationStatistics statistics)
+            throws IOException, InterruptedException {
+        awaitRestoredState();
+        appender.commitRecord(leader.getClock().createRecord(0).setStatistics(statistics));
+        awaitDecision();
+    }
+
+    /**
+     * Until the tenure has started, the decision log may hold jobs that the state lacks. If the
+     * store is unreachable, reads use the state anyway, so that its jobs are reported as stalled.
+     */
+    private void confirmState() throws IOException, InterruptedException {
+        leader.awaitSchedulerStart();
+        appender.confirmLeadership();
+    }
+
+    private void awaitRestoredState() throws IOException, InterruptedException {
+        if (!leader.awaitSchedulerStart()) {
+            throw ErrorCode.STORE_UNREACHABLE.createException(
+                    "the leader cannot read the decision log in " + context.layout().storeUri());
+        }
+    }
+
+    private void awaitDecision() throws IOException, InterruptedException {
+        boolean isLogged =
+                Futures.awaitResult(
+                        leader.getDecisions()
+                                .requestFlush()
+                                .completeOnTimeout(false, DECISION_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+        if (!isLogged) {
+            throw ErrorCode.STORE_UNREACHABLE.createException(
+                    "the request is replicated but not yet in the decision log in %s; repeat it"
+                            .formatted(context.layout().storeUri()));
+        }
+    }
+}

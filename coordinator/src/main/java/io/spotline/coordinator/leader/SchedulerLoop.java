@@ -1,0 +1,183 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.transport.ControlConnection;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerCommand;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.SchedulerEvent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that owns the scheduler. All methods but {@link #runLoop} only queue an action. */
+final class SchedulerLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(SchedulerLoop.class);
+    // Bounds the delay of a scheduling pass when a thousand workers register at once.
+    private static final int MAX_BATCH_SIZE = 1024;
+
+    private final Scheduler scheduler;
+    private final SchedulerConfig config;
+    private final long restoreEpoch;
+    private final LeaderClock clock;
+    private final RecordAppender appender;
+    private final RecordFeed feed;
+    private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
+    private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId = new HashMap<>();
+    private final Set<Runnable> queryCancellations = ConcurrentHashMap.newKeySet();
+    private volatile boolean isStopped;
+
+    SchedulerLoop(
+            Scheduler scheduler,
+            SchedulerConfig config,
+            long restoreEpoch,
+            LeaderClock clock,
+            RecordAppender appender,
+            RecordFeed feed) {
+        this.scheduler = scheduler;
+        this.config = config;
+        this.restoreEpoch = restoreEpoch;
+        this.clock = clock;
+        this.appender = appender;
+        this.feed = feed;
+    }
+
+    long getLeaderEpoch() {
+        return config.leaderEpoch();
+    }
+
+    /** Runs until it is interrupted or the scheduler throws. */
+    void runLoop() throws InterruptedException {
+        List<Runnable> batch = new ArrayList<>();
+        try {
+            deliverRecords();
+            while (true) {
+                scheduler.schedule(clock.getNowMicros()).forEach(this::executeCommand);
+                Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
+                if (first != null) {
+                    batch.add(first);
+                    actions.drainTo(batch, MAX_BATCH_SIZE);
+                    batch.forEach(Runnable::run);
+                    batch.clear();
+                }
+            }
+        } finally {
+            isStopped = true;
+            queryCancellations.forEach(Runnable::run);
+        }
+    }
+
+    private void executeCommand(SchedulerCommand command) {
+        switch (command) {
+            case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
+                ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
+                if (connection != null) {
+                    connection.sendMessage(message);
+                }
+            }
+            case SchedulerCommand.ProposeRecords(var records) -> appender.proposeRecords(records);
+            case SchedulerCommand.LogMessage(long jobId, String message) ->
+                    appender.proposeLogMessage(jobId, message);
+        }
+    }
+
+    private void handleEvent(SchedulerEvent event) {
+        scheduler.handleEvent(clock.getNowMicros(), event);
+    }
+
+    private void deliverRecords() {
+        feed.deliverRecords(record -> handleEvent(new SchedulerEvent.RecordCommitted(record)));
+    }
+
+    /** Call after a commit, and after an append to the decision log. */
+    void postRecords() {
+        actions.add(this::deliverRecords);
+    }
+
+    void postEvent(SchedulerEvent event) {
+        actions.add(() -> handleEvent(event));
+    }
+
+    void postRegistration(ControlConnection<LeaderMessage> connection, Registration registration) {
+        actions.add(() -> registerWorker(connection, registration));
+    }
+
+    private void registerWorker(
+            ControlConnection<LeaderMessage> connection, Registration registration) {
+        long workerId = registration.getPeer().getWorkerId();
+        LeaderMessage.Builder firstMessage =
+                LeaderMessage.newBuilder().setLeaderEpoch(config.leaderEpoch());
+        if (registration.getLeaderEpoch() < restoreEpoch && registration.getJobIdsCount() > 0) {
+            // Its partitions may derive from digests that the restored metadata does not have.
+            // It deletes them and registers again.
+            LOG.info("worker {} predates the recovery", Identifiers.formatId(workerId));
+            connection.sendMessage(
+                    firstMessage.addAllEndedJobIds(registration.getJobIdsList()).build());
+            connection.close();
+            return;
+        }
+        ControlConnection<LeaderMessage> superseded = connectionsByWorkerId.put(workerId, connection);
+        if (superseded != null) {
+            superseded.close();
+        }
+        connection.sendMessage(firstMessage.build());
+        handleEvent(new SchedulerEvent.WorkerRegistered(registration));
+    }
+
+    void postReport(
+            ControlConnection<LeaderMessage> connection, long workerId, WorkerReport report) {
+        actions.add(
+                () -> {
+                    if (connection.equals(connectionsByWorkerId.get(workerId))) {
+                        handleEvent(new SchedulerEvent.WorkerReported(workerId, report));
+                    }
+                });
+    }
+
+    void postDisconnection(ControlConnection<LeaderMessage> connection, long workerId) {
+        actions.add(
+                () -> {
+                    if (connectionsByWorkerId.remove(workerId, connection)) {
+                        handleEvent(new SchedulerEvent.WorkerLost(workerId));
+                    }
+                });
+    }
+
+    /**
+     * Applies {@code query} to the scheduler and the current time, after all records that have been
+     * committed. Returns {@code fallback} if the loop has stopped.
+     */
+    <T> T queryScheduler(BiFunction<Scheduler, Long, T> query, T fallback)
+            throws IOException, InterruptedException {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable cancellation = () -> result.complete(fallback);
+        queryCancellations.add(cancellation);
+        try {
+            if (isStopped) {
+                return fallback;
+            }
+            actions.add(
+                    () -> {
+                        deliverRecords();
+                        result.complete(query.apply(scheduler, clock.getNowMicros()));
+                    });
+            return Futures.awaitResult(result);
+        } finally {
+            queryCancellations.remove(cancellation);
+        }
+    }
+}

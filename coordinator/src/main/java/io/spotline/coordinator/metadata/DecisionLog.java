@@ -1,0 +1,131 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.message.DecisionEntry;
+import io.spotline.protocol.message.StateImage;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.util.Locale;
+
+/**
+ * The numbered log in the object store. Numbers are consecutive from 1, and each is claimed by a
+ * conditional PUT, so two writers cannot both extend the same entry. No entry is ever deleted: a
+ * paused former leader could claim its number again.
+ */
+public final class DecisionLog {
+    /** The position before the first entry. */
+    public static final NumberedEntry START =
+            new NumberedEntry(0, DecisionEntry.getDefaultInstance());
+
+    static final int MAX_DELTA_COUNT = 128;
+    private static final long MIN_DELTA_BYTES = 1 << 20;
+
+    /** An entry and its number. */
+    public record NumberedEntry(long number, DecisionEntry entry) {
+        public StateImage getChanges() {
+            return entry.getChanges();
+        }
+    }
+
+    private final ObjectStore store;
+    private final StoreLayout layout;
+
+    public DecisionLog(ObjectStore store, StoreLayout layout) {
+        this.store = store;
+        this.layout = layout;
+    }
+
+    public boolean containsEntry(long number) throws IOException {
+        return store.findObject(layout.getDecisionUri(number)).isPresent();
+    }
+
+    /** Returns the last entry, with a number of requests logarithmic in its distance from the hint. */
+    public NumberedEntry readLastEntry(long numberHint) throws IOException {
+        long presentNumber = numberHint > 0 && containsEntry(numberHint) ? numberHint : 0;
+        long step = 1;
+        while (containsEntry(presentNumber + step)) {
+            presentNumber += step;
+            step *= 2;
+        }
+        for (step /= 2; step > 0; step /= 2) {
+            if (containsEntry(presentNumber + step)) {
+                presentNumber += step;
+            }
+        }
+        return presentNumber == 0 ? START : readEntry(presentNumber);
+    }
+
+    private NumberedEntry readEntry(long number) throws IOException {
+        String uri = layout.getDecisionUri(number);
+        return new NumberedEntry(
+                number,
+                StoredFormat.decodeMessage(store.readBytes(uri), DecisionEntry.parser(), uri));
+    }
+
+    /** Returns the whole state as of {@code last}. */
+    public StateImage replayEntries(NumberedEntry last) throws IOException {
+        MetadataState state = new MetadataState();
+        for (long number = last.entry().getFullEntryNumber(); number < last.number(); number++) {
+            state.applyImage(readEntry(number).getChanges());
+        }
+        state.applyImage(last.getChanges());
+        return state.createImage(0);
+    }
+
+    /**
+     * Returns the entry after {@code last}, whose position {@code state} must contain. It holds the
+     * whole state if replay would otherwise read too many entries or twice the necessary bytes.
+     */
+    public static NumberedEntry createNextEntry(
+            NumberedEntry last, int groupEpoch, MetadataState state) {
+        DecisionEntry previous = last.entry();
+        boolean needsFullEntry =
+                last.number() - previous.getFullEntryNumber() >= MAX_DELTA_COUNT
+                        || previous.getDeltaBytes()
+                                > Math.max(MIN_DELTA_BYTES, previous.getFullEntryBytes());
+        long baseSequence = needsFullEntry ? 0 : last.getChanges().getPosition().getSequence();
+        return createEntry(last, groupEpoch, state.createImage(baseSequence));
+    }
+
+    private static NumberedEntry createEntry(
+            NumberedEntry last, int groupEpoch, StateImage changes) {
+        long number = last.number() + 1;
+        DecisionEntry.Builder entry =
+                last.entry().toBuilder().setGroupEpoch(groupEpoch).setChanges(changes);
+        if (changes.getBaseSequence() == 0) {
+            entry.setFullEntryNumber(number)
+                    .setFullEntryBytes(changes.getSerializedSize())
+                    .setDeltaBytes(0);
+        } else {
+            entry.setDeltaBytes(entry.getDeltaBytes() + changes.getSerializedSize());
+        }
+        return new NumberedEntry(number, entry.build());
+    }
+
+    /** Returns false if another entry has the number. After an exception, repeat the same call. */
+    public boolean appendEntry(NumberedEntry next) throws IOException {
+        return store.putIfAbsent(
+                layout.getDecisionUri(next.number()), StoredFormat.encodeMessage(next.entry()));
+    }
+
+    /**
+     * Claims the next number for a new group epoch, which it returns. The current group can append
+     * nothing afterwards.
+     */
+    public int fenceGroup() throws IOException {
+        NumberedEntry last = START;
+        while (true) {
+            last = readLastEntry(last.number());
+            StateImage noChanges =
+                    last.getChanges().toBuilder()
+                            .setBaseSequence(last.getChanges().getPosition().getSequence())
+                            .clearRecords()
+                            .clearEarlierPositions()
+                            .build();
+            int groupEpoch = last.entry().getGroupEpoch() + 1;
+            if (appendEntry(createEntry(last, groupEpoch, noChanges))) {
+                return groupEpoch;
+            }
+        }
+    }
+}

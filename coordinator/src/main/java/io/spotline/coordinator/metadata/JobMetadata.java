@@ -1,0 +1,39 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StateRecord;
+import java.util.List;
+import java.util.Optional;
+
+/** The retained records of one job, in log order. The first is its submission. */
+public record JobMetadata(List<StateRecord> records) {
+    public MetadataRecord getSubmission() {
+        return records.getFirst().getRecord();
+    }
+
+    public long getJobId() {
+        return getSubmission().getJobId();
+    }
+
+    public JobDefinition getDefinition() {
+        return getSubmission().getJobSubmitted().getDefinition();
+    }
+
+    /** Returns the latest record of {@code kind}. */
+    public Optional<MetadataRecord> findRecord(RecordCase kind) {
+        return records.reversed().stream()
+                .map(StateRecord::getRecord)
+                .filter(record -> record.getRecordCase() == kind)
+                .findFirst();
+    }
+
+    public boolean isEnded() {
+        return findRecord(RecordCase.JOB_ENDED).isPresent();
+    }
+
+    public boolean isCleaned() {
+        return records.getLast().getCleaned();
+    }
+}

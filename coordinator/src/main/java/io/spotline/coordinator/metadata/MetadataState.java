@@ -1,0 +1,262 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.StateCommand;
+import io.spotline.protocol.message.StateCommandResult;
+import io.spotline.protocol.message.StateImage;
+import io.spotline.protocol.message.StatePosition;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.message.TenureStart;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/**
+ * The retained metadata records. Deterministic and thread-safe.
+ *
+ * <p>Each accepted record gets the next sequence number. Adding the retained records in that order
+ * to an empty state reproduces this one, so snapshots and decision log entries are record lists.
+ */
+public final class MetadataState {
+    /** The limits on ended jobs that need no more cleanup. Every replica must use the same. */
+    static final int MAX_CLEANED_JOB_COUNT = 1000;
+
+    private static final long MAX_CLEANED_JOB_BYTES = 32 << 20;
+    private static final int MAX_EARLIER_POSITION_COUNT = 256;
+
+    private final NavigableMap<Long, StateRecord> recordsBySequence = new TreeMap<>();
+    private final Map<Long, RetainedJob> jobsById = new LinkedHashMap<>();
+    private final Map<String, Long> jobIdsByIdempotencyKey = new HashMap<>();
+    private final Map<Long, String> reservedOutputsByJobId = new LinkedHashMap<>();
+    private final SequencedMap<Long, Long> cleanedBytesByJobId = new LinkedHashMap<>();
+    private final Map<String, Long> clusterSequencesByKey = new HashMap<>();
+    private final List<StatePosition> earlierPositions = new ArrayList<>();
+    private long cleanedBytes;
+    private long tenureId;
+    private long sequence;
+    private long leaderEpoch;
+    private long restoreEpoch;
+    private long evictionSequence;
+    private long decisionNumberHint;
+
+    public synchronized StateCommandResult applyCommand(StateCommand command) {
+        if (command.hasTenureStart()) {
+            startTenure(command.getTenureStart());
+        }
+        if (command.getDecisionNumberHint() != 0) {
+            decisionNumberHint = command.getDecisionNumberHint();
+        }
+        StateCommandResult.Builder result = StateCommandResult.newBuilder();
+        for (StateRecord proposal : command.getRecordsList()) {
+            RecordOutcome outcome = decideOutcome(proposal);
+            if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
+                addRecord(proposal.toBuilder().setSequence(++sequence).build());
+            }
+            result.addOutcomes(outcome);
+        }
+        return result.build();
+    }
+
+    private void startTenure(TenureStart start) {
+        if (start.hasRestoredState()) {
+            applyImage(start.getRestoredState());
+            restoreEpoch = start.getLeaderEpoch();
+        }
+        earlierPositions.add(getPosition());
+        if (earlierPositions.size() > MAX_EARLIER_POSITION_COUNT) {
+            earlierPositions.removeFirst();
+        }
+        tenureId = start.getTenureId();
+        leaderEpoch = start.getLeaderEpoch();
+    }
+
+    private RecordOutcome decideOutcome(StateRecord proposal) {
+        MetadataRecord record = proposal.getRecord();
+        RetainedJob job = jobsById.get(record.getJobId());
+        boolean isAccepted;
+        if (record.getJobId() == 0) {
+            isAccepted = record.hasPriceChanged() || record.hasStatistics();
+        } else if (record.hasJobSubmitted()) {
+            JobSubmitted submission = record.getJobSubmitted();
+            if (jobIdsByIdempotencyKey.containsKey(submission.getIdempotencyKey())) {
+                return RecordOutcome.RECORD_OUTCOME_DUPLICATE_KEY;
+            }
+            if (findOutputOwner(submission.getDefinition().getOutputUri()).isPresent()) {
+                return RecordOutcome.RECORD_OUTCOME_OUTPUT_RESERVED;
+            }
+            isAccepted = job == null;
+        } else {
+            isAccepted = job != null && job.acceptsRecord(proposal);
+        }
+        return isAccepted
+                ? RecordOutcome.RECORD_OUTCOME_ACCEPTED
+                : RecordOutcome.RECORD_OUTCOME_REJECTED;
+    }
+
+    private void addRecord(StateRecord added) {
+        MetadataRecord record = added.getRecord();
+        long jobId = record.getJobId();
+        if (jobId == 0) {
+            String key = record.getRecordCase() + ":" + record.getPriceChanged().getPool();
+            Long supersededSequence = clusterSequencesByKey.put(key, added.getSequence());
+            if (supersededSequence != null) {
+                recordsBySequence.remove(supersededSequence);
+            }
+            recordsBySequence.put(added.getSequence(), added);
+            return;
+        }
+        RetainedJob job = jobsById.computeIfAbsent(jobId, _ -> new RetainedJob(recordsBySequence));
+        job.addRecord(added);
+        if (record.hasJobSubmitted()) {
+            JobSubmitted submission = record.getJobSubmitted();
+            reservedOutputsByJobId.put(jobId, submission.getDefinition().getOutputUri());
+            if (!submission.getIdempotencyKey().isEmpty()) {
+                jobIdsByIdempotencyKey.put(submission.getIdempotencyKey(), jobId);
+            }
+        } else if (record.hasJobEnded()) {
+            reservedOutputsByJobId.remove(jobId);
+        } else if (added.hasCleaned()) {
+            long retainedBytes = job.computeRetainedBytes();
+            cleanedBytesByJobId.put(jobId, retainedBytes);
+            cleanedBytes += retainedBytes;
+            evictCleanedJobs();
+        }
+    }
+
+    private void evictCleanedJobs() {
+        while (cleanedBytesByJobId.size() > MAX_CLEANED_JOB_COUNT
+                || cleanedBytes > MAX_CLEANED_JOB_BYTES) {
+            Map.Entry<Long, Long> oldest = cleanedBytesByJobId.pollFirstEntry();
+            cleanedBytes -= oldest.getValue();
+            RetainedJob job = Objects.requireNonNull(jobsById.remove(oldest.getKey()));
+            jobIdsByIdempotencyKey.remove(job.getSubmission().getIdempotencyKey());
+            evictionSequence = Math.max(evictionSequence, job.getLastSequence());
+            job.removeAllRecords();
+        }
+    }
+
+    /**
+     * Returns the changes after {@code baseSequence}. Returns the whole state if that is 0, or if
+     * some of the changes concern a job that has been evicted.
+     */
+    public synchronized StateImage createImage(long baseSequence) {
+        long usableBaseSequence = baseSequence < evictionSequence ? 0 : baseSequence;
+        return StateImage.newBuilder()
+                .setBaseSequence(usableBaseSequence)
+                .addAllRecords(getRecordsAfter(usableBaseSequence))
+                .setPosition(getPosition())
+                .addAllEarlierPositions(usableBaseSequence == 0 ? earlierPositions : List.of())
+                .setLeaderEpoch(leaderEpoch)
+                .setRestoreEpoch(restoreEpoch)
+                .setEvictionSequence(evictionSequence)
+                .setDecisionNumberHint(decisionNumberHint)
+                .build();
+    }
+
+    /** Replaces this state with a whole image, or adds the changes since the current position. */
+    public synchronized void applyImage(StateImage image) {
+        if (image.getBaseSequence() == 0) {
+            recordsBySequence.clear();
+            jobsById.clear();
+            jobIdsByIdempotencyKey.clear();
+            reservedOutputsByJobId.clear();
+            cleanedBytesByJobId.clear();
+            clusterSequencesByKey.clear();
+            earlierPositions.clear();
+            cleanedBytes = 0;
+        } else if (image.getBaseSequence() != sequence) {
+            throw new IllegalArgumentException(
+                    "baseSequence=%d of the changes differs from sequence=%d of the state"
+                            .formatted(image.getBaseSequence(), sequence));
+        }
+        image.getRecordsList().forEach(this::addRecord);
+        earlierPositions.addAll(image.getEarlierPositionsList());
+        tenureId = image.getPosition().getTenureId();
+        sequence = image.getPosition().getSequence();
+        leaderEpoch = image.getLeaderEpoch();
+        restoreEpoch = image.getRestoreEpoch();
+        evictionSequence = image.getEvictionSequence();
+        decisionNumberHint = image.getDecisionNumberHint();
+    }
+
+    public synchronized StatePosition getPosition() {
+        return StatePosition.newBuilder().setTenureId(tenureId).setSequence(sequence).build();
+    }
+
+    /** Returns whether this state's history passes through {@code position}. */
+    public synchronized boolean containsPosition(StatePosition position) {
+        if (position.getTenureId() == 0 || position.getTenureId() == tenureId) {
+            return position.getSequence() <= sequence;
+        }
+        return earlierPositions.stream()
+                .anyMatch(
+                        end ->
+                                end.getTenureId() == position.getTenureId()
+                                        && end.getSequence() >= position.getSequence());
+    }
+
+    public synchronized long getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    /** Returns the leader epoch that last replaced the state with the decision log's, or 0. */
+    public synchronized long getRestoreEpoch() {
+        return restoreEpoch;
+    }
+
+    public synchronized long getDecisionNumberHint() {
+        return decisionNumberHint;
+    }
+
+    public synchronized List<StateRecord> getRecordsAfter(long baseSequence) {
+        return List.copyOf(recordsBySequence.tailMap(baseSequence, false).values());
+    }
+
+    /** Returns the retained price and statistics records. */
+    public synchronized List<MetadataRecord> getClusterRecords() {
+        return clusterSequencesByKey.values().stream()
+                .sorted()
+                .map(recordsBySequence::get)
+                .map(StateRecord::getRecord)
+                .toList();
+    }
+
+    /** Returns the jobs in the order of their submission. */
+    public synchronized List<JobMetadata> getJobs() {
+        return jobsById.values().stream().map(RetainedJob::createMetadata).toList();
+    }
+
+    public synchronized Optional<JobMetadata> findJob(long jobId) {
+        return Optional.ofNullable(jobsById.get(jobId)).map(RetainedJob::createMetadata);
+    }
+
+    public synchronized Optional<JobMetadata> findJobByIdempotencyKey(String key) {
+        return Optional.ofNullable(jobIdsByIdempotencyKey.get(key)).flatMap(this::findJob);
+    }
+
+    public synchronized boolean isJobUnfinished(long jobId) {
+        return reservedOutputsByJobId.containsKey(jobId);
+    }
+
+    /** Returns an unfinished job whose output equals, contains or is inside {@code outputUri}. */
+    public synchronized Optional<Long> findOutputOwner(String outputUri) {
+        return reservedOutputsByJobId.entrySet().stream()
+                .filter(reservation -> areOverlapping(reservation.getValue(), outputUri))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Returns whether two directories are equal or nested. Neither URI ends with a slash. */
+    public static boolean areOverlapping(String leftUri, String rightUri) {
+        return (leftUri + "/").startsWith(rightUri + "/") || rightUri.startsWith(leftUri + "/");
+    }
+}

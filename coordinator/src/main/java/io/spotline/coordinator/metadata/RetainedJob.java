@@ -1,0 +1,143 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StateRecord;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The acceptance and supersede rules for the records of one job. */
+final class RetainedJob {
+    static final int MAX_LOG_MESSAGE_COUNT = 1000;
+
+    /** At most one record is retained per slot. */
+    private record Slot(RecordCase kind, int stageIndex) {}
+
+    private static final Slot COMMIT_SLOT = new Slot(RecordCase.COMMIT_DECIDED, 0);
+    private static final Slot END_SLOT = new Slot(RecordCase.JOB_ENDED, 0);
+
+    private final NavigableMap<Long, StateRecord> recordsBySequence;
+    private final NavigableSet<Long> sequences = new TreeSet<>();
+    private final Map<Slot, Long> sequencesBySlot = new HashMap<>();
+    private final Deque<Long> logSequences = new ArrayDeque<>();
+    private boolean isCleaned;
+
+    /** The job adds its records to {@code recordsBySequence}, which all jobs share. */
+    RetainedJob(NavigableMap<Long, StateRecord> recordsBySequence) {
+        this.recordsBySequence = recordsBySequence;
+    }
+
+    JobSubmitted getSubmission() {
+        return createMetadata().getSubmission().getJobSubmitted();
+    }
+
+    long getLastSequence() {
+        return sequences.last();
+    }
+
+    JobMetadata createMetadata() {
+        return new JobMetadata(sequences.stream().map(recordsBySequence::get).toList());
+    }
+
+    boolean acceptsRecord(StateRecord proposal) {
+        boolean isEnded = sequencesBySlot.containsKey(END_SLOT);
+        if (proposal.hasLogMessage()) {
+            return !isCleaned;
+        }
+        if (proposal.hasCleaned()) {
+            return isEnded && !isCleaned;
+        }
+        MetadataRecord record = proposal.getRecord();
+        if (isEnded) {
+            return false;
+        }
+        return switch (record.getRecordCase()) {
+            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED -> true;
+            case JOB_ENDED -> acceptsEnd(record.getJobEnded());
+            default -> {
+                Slot slot = findSlot(record);
+                yield slot != null && !sequencesBySlot.containsKey(slot);
+            }
+        };
+    }
+
+    private boolean acceptsEnd(JobReport report) {
+        return switch (report.getState()) {
+            case JobStates.COMPLETED -> sequencesBySlot.containsKey(COMMIT_SLOT);
+            case JobStates.CANCELLED -> !sequencesBySlot.containsKey(COMMIT_SLOT);
+            default -> report.getState().equals(JobStates.FAILED);
+        };
+    }
+
+    void addRecord(StateRecord added) {
+        long sequence = added.getSequence();
+        if (added.getRecord().hasJobEnded()) {
+            removeProgressRecords();
+        } else if (added.hasCleaned()) {
+            isCleaned = true;
+        } else if (added.hasLogMessage()) {
+            logSequences.add(sequence);
+            if (logSequences.size() > MAX_LOG_MESSAGE_COUNT) {
+                removeRecord(logSequences.remove());
+            }
+        }
+        Slot slot = findSlot(added.getRecord());
+        if (slot != null) {
+            removeRecord(sequencesBySlot.put(slot, sequence));
+        }
+        sequences.add(sequence);
+        recordsBySequence.put(sequence, added);
+    }
+
+    /** Keeps the log, and the submission without its graph. */
+    private void removeProgressRecords() {
+        for (StateRecord retained : createMetadata().records()) {
+            MetadataRecord record = retained.getRecord();
+            if (record.hasJobSubmitted()) {
+                StateRecord.Builder trimmed = retained.toBuilder();
+                trimmed.getRecordBuilder().getJobSubmittedBuilder().clearGraph();
+                recordsBySequence.put(retained.getSequence(), trimmed.build());
+            } else if (!retained.hasLogMessage()) {
+                removeRecord(retained.getSequence());
+            }
+        }
+        sequencesBySlot.clear();
+    }
+
+    void removeAllRecords() {
+        sequences.forEach(recordsBySequence::remove);
+    }
+
+    long computeRetainedBytes() {
+        return createMetadata().records().stream().mapToLong(StateRecord::getSerializedSize).sum();
+    }
+
+    private void removeRecord(@Nullable Long sequence) {
+        if (sequence != null) {
+            sequences.remove(sequence);
+            recordsBySequence.remove(sequence);
+        }
+    }
+
+    private static @Nullable Slot findSlot(MetadataRecord record) {
+        RecordCase kind = record.getRecordCase();
+        return switch (kind) {
+            case STAGE_RESOLVED -> new Slot(kind, record.getStageResolved().getStageIndex());
+            case STAGE_COMPLETED -> new Slot(kind, record.getStageCompleted().getStageIndex());
+            case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
+            case CHECKPOINT_RELEASED ->
+                    new Slot(kind, record.getCheckpointReleased().getStageIndex());
+            case ACCOUNTING, COMMIT_DECIDED, JOB_ENDED -> new Slot(kind, 0);
+            default -> null;
+        };
+    }
+}

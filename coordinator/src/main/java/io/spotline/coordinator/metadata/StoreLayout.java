@@ -1,0 +1,35 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.storage.StorageUris;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The names of the cluster's objects under {@code storeUri}, which has no trailing slash. */
+public record StoreLayout(String storeUri) {
+    public String getDecisionUri(long number) {
+        return getUri(String.format(Locale.ROOT, "decisions/%012d", number));
+    }
+
+    public String getGroupObjectUri(int groupEpoch, String name) {
+        return getUri("groups/" + groupEpoch + "/" + name);
+    }
+
+    public String getJarUri(String sha256) {
+        return getUri("jars/" + sha256 + ".jar");
+    }
+
+    public String getCheckpointUri(long jobId) {
+        return getUri("checkpoints/" + Identifiers.formatId(jobId));
+    }
+
+    /** Returns whether {@code uri} contains or is inside one of the cluster's directories. */
+    public boolean overlapsUri(String uri) {
+        return Stream.of("decisions", "groups", "jars", "checkpoints")
+                .anyMatch(name -> MetadataState.areOverlapping(getUri(name), uri));
+    }
+
+    private String getUri(String relativePath) {
+        return StorageUris.joinUri(storeUri, relativePath);
+    }
+}

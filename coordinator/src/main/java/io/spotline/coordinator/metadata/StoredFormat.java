@@ -1,0 +1,51 @@
+package io.spotline.coordinator.metadata;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.spotline.protocol.message.StoredEnvelope;
+import java.util.zip.CRC32C;
+
+/** Adds a format version and a checksum to everything that a coordinator stores. */
+public final class StoredFormat {
+    static final int FORMAT_VERSION = 1;
+
+    private StoredFormat() {}
+
+    public static byte[] encodeMessage(MessageLite message) {
+        ByteString payload = message.toByteString();
+        return StoredEnvelope.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setPayloadCrc32C(computeChecksum(payload))
+                .setPayload(payload)
+                .build()
+                .toByteArray();
+    }
+
+    /** {@code origin} names the file or object in error messages. */
+    public static <T> T decodeMessage(byte[] bytes, Parser<T> parser, Object origin)
+            throws UnusableStateException {
+        try {
+            StoredEnvelope envelope = StoredEnvelope.parseFrom(bytes);
+            if (envelope.getFormatVersion() > FORMAT_VERSION) {
+                throw new UnusableStateException(
+                        "%s has format version %d, but this release reads only up to %d; upgrade it"
+                                .formatted(origin, envelope.getFormatVersion(), FORMAT_VERSION));
+            }
+            if (envelope.getFormatVersion() < 1
+                    || envelope.getPayloadCrc32C() != computeChecksum(envelope.getPayload())) {
+                throw new UnusableStateException(origin + " is corrupt: checksum mismatch");
+            }
+            return parser.parseFrom(envelope.getPayload());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UnusableStateException(origin + " is corrupt: " + e.getMessage());
+        }
+    }
+
+    private static int computeChecksum(ByteString payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(payload.asReadOnlyByteBuffer());
+        return (int) checksum.getValue();
+    }
+}

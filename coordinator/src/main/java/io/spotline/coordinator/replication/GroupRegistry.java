@@ -1,0 +1,150 @@
+package io.spotline.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.coordinator.metadata.UnusableStateException;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.GroupDescriptor;
+import io.spotline.protocol.message.MemberIdentity;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+
+/**
+ * The objects in the store that make the first start of a group safe. Each group epoch has one
+ * descriptor, and one initial member id per address that only one disk can ever claim.
+ */
+public final class GroupRegistry {
+    private final ObjectStore store;
+    private final StoreLayout layout;
+    private final DecisionLog decisionLog;
+    private byte[] claimToken = createClaimToken();
+    private long lastEntryNumber;
+    private int groupEpoch;
+
+    public GroupRegistry(ObjectStore store, StoreLayout layout) {
+        this.store = store;
+        this.layout = layout;
+        decisionLog = new DecisionLog(store, layout);
+    }
+
+    /** Fences the current group and returns the epoch of the next one. */
+    public int recoverGroup() throws IOException {
+        if (findGroup(0).isEmpty()) {
+            throw new UnusableStateException("no coordinator has ever used storeUri=" + layout.storeUri());
+        }
+        return decisionLog.fenceGroup();
+    }
+
+    /** Throws {@link UnusableStateException} unless {@code group} was created in this store. */
+    public void verifyGroup(GroupDescriptor group) throws IOException {
+        if (!findGroup(group.getGroupEpoch()).equals(Optional.of(group))) {
+            throw new UnusableStateException(
+                    "the data directory belongs to group %s, which storeUri=%s does not know; correct the store URI or use an empty data directory"
+                            .formatted(group.getGroupId(), layout.storeUri()));
+        }
+    }
+
+    /** Returns the group epoch of the last decision. */
+    synchronized int readGroupEpoch() throws IOException {
+        if (decisionLog.containsEntry(lastEntryNumber + 1)) {
+            NumberedEntry last = decisionLog.readLastEntry(lastEntryNumber + 1);
+            lastEntryNumber = last.number();
+            groupEpoch = last.entry().getGroupEpoch();
+        }
+        return groupEpoch;
+    }
+
+    /** Returns the current group, which is created with {@code addresses} if there is none. */
+    GroupDescriptor openGroup(List<String> addresses) throws IOException {
+        GroupDescriptor proposal =
+                GroupDescriptor.newBuilder()
+                        .setGroupEpoch(readGroupEpoch())
+                        .setGroupId(UUID.randomUUID().toString())
+                        .addAllAddresses(addresses)
+                        .build();
+        String uri = layout.getGroupObjectUri(proposal.getGroupEpoch(), "descriptor");
+        return store.putIfAbsent(uri, StoredFormat.encodeMessage(proposal))
+                ? proposal
+                : readGroup(uri);
+    }
+
+    /** Returns the initial member id of {@code address}, unless it was returned before. */
+    Optional<String> claimInitialMemberId(GroupDescriptor group, CoordinatorAddress address)
+            throws IOException {
+        String memberId = formatInitialMemberId(group.getAddressesList().indexOf(address.toString()));
+        boolean isClaimed =
+                store.putIfAbsent(layout.getGroupObjectUri(group.getGroupEpoch(), memberId), claimToken);
+        // The token stays the same after an exception, because that PUT may have been applied.
+        claimToken = createClaimToken();
+        return isClaimed ? Optional.of(memberId) : Optional.empty();
+    }
+
+    private static byte[] createClaimToken() {
+        return UUID.randomUUID().toString().getBytes(UTF_8);
+    }
+
+    private Optional<GroupDescriptor> findGroup(int epoch) throws IOException {
+        try {
+            return Optional.of(readGroup(layout.getGroupObjectUri(epoch, "descriptor")));
+        } catch (ObjectNotFoundException e) {
+            return Optional.empty();
+        }
+    }
+
+    private GroupDescriptor readGroup(String uri) throws IOException {
+        return StoredFormat.decodeMessage(store.readBytes(uri), GroupDescriptor.parser(), uri);
+    }
+
+    private static String formatInitialMemberId(int addressIndex) {
+        return "c" + addressIndex;
+    }
+
+    static String createReplacementMemberId(GroupDescriptor group, CoordinatorAddress address) {
+        return formatInitialMemberId(group.getAddressesList().indexOf(address.toString()))
+                + "-"
+                + UUID.randomUUID().toString().substring(0, 8);
+    }
+
+    /** Returns the initial configuration for an initial member, and no peers for a replacement. */
+    static RaftGroup createRaftGroup(MemberIdentity identity) {
+        List<String> addresses = identity.getGroup().getAddressesList();
+        List<RaftPeer> initialPeers =
+                IntStream.range(0, addresses.size())
+                        .mapToObj(
+                                index ->
+                                        createPeer(
+                                                formatInitialMemberId(index),
+                                                CoordinatorAddress.parseAddress(addresses.get(index))))
+                        .toList();
+        boolean isInitialMember =
+                identity.getMemberId()
+                        .equals(formatInitialMemberId(addresses.indexOf(identity.getAddress())));
+        return RaftGroup.valueOf(
+                getRaftGroupId(identity.getGroup()), isInitialMember ? initialPeers : List.of());
+    }
+
+    static List<CoordinatorAddress> parseAddresses(GroupDescriptor group) {
+        return group.getAddressesList().stream().map(CoordinatorAddress::parseAddress).toList();
+    }
+
+    static RaftGroupId getRaftGroupId(GroupDescriptor group) {
+        return RaftGroupId.valueOf(UUID.fromString(group.getGroupId()));
+    }
+
+    static RaftPeer createPeer(String memberId, CoordinatorAddress address) {
+        return RaftPeer.newBuilder().setId(memberId).setAddress(address.getRaftEndpoint()).build();
+    }
+}

@@ -1,0 +1,165 @@
+package io.spotline.coordinator.replication;
+
+import com.google.protobuf.ByteString;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.protocol.message.CommandFragment;
+import io.spotline.protocol.message.StateCommand;
+import io.spotline.protocol.message.StateImage;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Applies Raft entries to a {@link MetadataState}, and writes and loads its snapshots. */
+final class MetadataStateMachine extends BaseStateMachine {
+    private final MetadataState state = new MetadataState();
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final Runnable roleListener;
+    private ByteString partialCommand = ByteString.EMPTY;
+    private volatile @Nullable IOException failure;
+
+    /** {@code roleListener} runs when this member may have gained or lost leadership. */
+    MetadataStateMachine(Runnable roleListener) {
+        this.roleListener = roleListener;
+    }
+
+    MetadataState getState() {
+        return state;
+    }
+
+    /** Returns the reason why this replica has stopped applying entries, or null. */
+    @Nullable IOException getFailure() {
+        return failure;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+            throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot != null) {
+            Path file = snapshot.getFile().getPath();
+            state.applyImage(
+                    StoredFormat.decodeMessage(
+                            Files.readAllBytes(file), StateImage.parser(), file));
+            partialCommand = ByteString.EMPTY;
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        if (!partialCommand.isEmpty() || failure != null) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        TermIndex applied = getLastAppliedTermIndex();
+        File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
+        DurableFiles.writeMessage(file.toPath(), state.createImage(0));
+        FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
+        return applied.getIndex();
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            return failure == null ? applyEntry(entry) : CompletableFuture.failedFuture(failure);
+        } catch (IOException e) {
+            failure = e;
+            return CompletableFuture.failedFuture(e);
+        } finally {
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        }
+    }
+
+    private CompletableFuture<Message> applyEntry(LogEntryProto entry) throws IOException {
+        CommandFragment fragment =
+                StoredFormat.decodeMessage(
+                        entry.getStateMachineLogEntry().getLogData().toByteArray(),
+                        CommandFragment.parser(),
+                        "Raft entry " + entry.getIndex());
+        if (fragment.getTerm() != entry.getTerm()) {
+            return CompletableFuture.failedFuture(
+                    new NotLeaderException(
+                            "a proposal of term %d was appended in term %d"
+                                    .formatted(fragment.getTerm(), entry.getTerm())));
+        }
+        ByteString prefix = fragment.getFirst() ? ByteString.EMPTY : partialCommand;
+        partialCommand = prefix.concat(fragment.getContent());
+        if (!fragment.getLast()) {
+            return CompletableFuture.completedFuture(Message.EMPTY);
+        }
+        StateCommand command = StateCommand.parseFrom(partialCommand);
+        partialCommand = ByteString.EMPTY;
+        if (!command.getExpectedPosition().equals(state.getPosition())) {
+            throw new IOException(
+                    "the state differs from the leader's at Raft entry " + entry.getIndex());
+        }
+        byte[] result = state.applyCommand(command).toByteArray();
+        return CompletableFuture.completedFuture(
+                Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
+    }
+
+    /** Called for the first entry of each term, among others. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        boolean isNewTerm = term != getLastAppliedTermIndex().getTerm();
+        super.notifyTermIndexUpdated(term, index);
+        if (isNewTerm) {
+            roleListener.run();
+        }
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        roleListener.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        roleListener.run();
+    }
+}

@@ -1,0 +1,82 @@
+package io.spotline.coordinator.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import com.sun.net.httpserver.HttpExchange;
+import io.spotline.coordinator.submission.ErrorCode;
+import io.spotline.coordinator.submission.RequestRefusedException;
+import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.protocol.Identifiers;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+
+/** Parses the parameters and the body of one request. */
+record ApiRequest(HttpExchange exchange, Map<String, String> rawPathParameters) {
+    static final String WAIT_PARAMETER = "wait_seconds";
+    private static final int MAX_WAIT_SECONDS = 600;
+
+    String getPathParameter(String name) {
+        return URI.create("/" + rawPathParameters.get(name)).getPath().substring(1);
+    }
+
+    long getJobId() throws RequestRefusedException {
+        String text = getPathParameter("job_id");
+        try {
+            return Identifiers.parseId(text);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.NOT_FOUND.createException(
+                    "there is no job " + text + "; a job id has 16 hexadecimal digits");
+        }
+    }
+
+    Duration getWaitTime() throws RequestRefusedException {
+        String query = exchange.getRequestURI().getQuery();
+        if (query == null || query.isEmpty()) {
+            return Duration.ZERO;
+        }
+        if (!query.matches(WAIT_PARAMETER + "=\\d+(\\.\\d+)?")) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "invalid query '%s'; expected %s=SECONDS".formatted(query, WAIT_PARAMETER));
+        }
+        double seconds = Double.parseDouble(query.substring(query.indexOf('=') + 1));
+        return Duration.ofMillis((long) (Math.min(seconds, MAX_WAIT_SECONDS) * 1000));
+    }
+
+    <B extends Message.Builder> B parseBody(B builder) throws IOException {
+        byte[] body = openBody(SizeLimits.MAX_REQUEST_BYTES).readAllBytes();
+        try {
+            JsonFormat.parser().merge(new String(body, UTF_8), builder);
+            return builder;
+        } catch (InvalidProtocolBufferException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "the body is not a valid %s: %s"
+                            .formatted(builder.getDescriptorForType().getName(), e.getMessage()));
+        }
+    }
+
+    /** Refuses a longer body before reading it or, if it is chunked, on reaching the limit. */
+    InputStream openBody(int maxBytes) throws RequestRefusedException {
+        String length = exchange.getRequestHeaders().getFirst("Content-Length");
+        SizeLimits.checkLimit(
+                "the body size in bytes", Long.parseLong(Objects.toString(length, "0")), maxBytes);
+        return new FilterInputStream(exchange.getRequestBody()) {
+            private long totalBytes;
+
+            @Override
+            public int read(byte[] buffer, int offset, int maxCount) throws IOException {
+                int count = super.read(buffer, offset, maxCount);
+                totalBytes += Math.max(count, 0);
+                SizeLimits.checkLimit("the body size in bytes", totalBytes, maxBytes);
+                return count;
+            }
+        };
+    }
+}

@@ -1,0 +1,156 @@
+package io.spotline.coordinator.rest;
+
+import static io.spotline.coordinator.rest.Route.BodyType.describeJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.coordinator.replication.NotLeaderException;
+import io.spotline.coordinator.rest.Route.BodyType;
+import io.spotline.coordinator.submission.ErrorCode;
+import io.spotline.coordinator.submission.JarRepository;
+import io.spotline.coordinator.submission.RequestRefusedException;
+import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.message.JobList;
+import io.spotline.protocol.message.JobLog;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.SubmitRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of the API and their handlers. */
+final class ApiRoutes {
+    private static final JsonFormat.Printer PRINTER =
+            JsonFormat.printer().preservingProtoFieldNames().alwaysPrintFieldsWithNoPresence();
+
+    @FunctionalInterface
+    private interface JsonHandler {
+        Message handleRequest(ApiRequest request) throws IOException, InterruptedException;
+    }
+
+    private final CoordinatorView coordinator;
+    private final JarRepository jars;
+    private final List<Route> routes = new ArrayList<>();
+
+    ApiRoutes(CoordinatorView coordinator, JarRepository jars) {
+        this.coordinator = coordinator;
+        this.jars = jars;
+        addJobRoutes();
+        addClusterRoutes();
+    }
+
+    List<Route> getRoutes() {
+        return List.copyOf(routes);
+    }
+
+    private void addJobRoutes() {
+        addJsonRoute("GET /v1/jars/{jar_sha256}", "Succeeds if the store has the jar.", null, Empty.getDescriptor(), this::findJar);
+        addJsonRoute("PUT /v1/jars/{jar_sha256}", "Stores a job jar under its SHA-256.", new BodyType("application/java-archive", null), Empty.getDescriptor(), this::storeJar);
+        addJsonRoute("POST /v1/jobs", "Submits a job. A repeated idempotency_key returns the same job.", describeJson(SubmitRequest.getDescriptor()), JobReport.getDescriptor(),
+                request -> getLeader().submitJob(request.parseBody(SubmitRequest.newBuilder()).build()));
+        addJsonRoute("GET /v1/jobs", "Lists the retained jobs, oldest first.", null, JobList.getDescriptor(), _ -> getLeader().listJobs());
+        addJsonRoute("GET /v1/jobs/{job_id}?" + ApiRequest.WAIT_PARAMETER, "Returns a job's report, when the job ends or after wait_seconds.", null, JobReport.getDescriptor(),
+                request -> getLeader().getJob(request.getJobId(), request.getWaitTime()));
+        addJsonRoute("POST /v1/jobs/{job_id}/cancel", "Cancels a job whose commit has not been decided.", null, JobReport.getDescriptor(),
+                request -> getLeader().cancelJob(request.getJobId()));
+        addJsonRoute("GET /v1/jobs/{job_id}/logs", "Returns a job's log.", null, JobLog.getDescriptor(),
+                request -> getLeader().getJobLog(request.getJobId()));
+    }
+
+    private void addClusterRoutes() {
+        Descriptor statistics = RevocationStatistics.getDescriptor();
+        addJsonRoute("GET /v1/cluster", "Returns the coordinators, the workers and the state of the store.", null, ClusterStatus.getDescriptor(), _ -> getLeader().getClusterStatus());
+        addJsonRoute("PUT /v1/prices/{pool}", "Sets a pool's price as a share of the on-demand price.", describeJson(PriceChanged.getDescriptor()), PriceChanged.getDescriptor(), this::setPrice);
+        addJsonRoute("GET /v1/statistics", "Returns the revocation statistics.", null, statistics, _ -> getLeader().getStatistics());
+        addJsonRoute("PUT /v1/statistics", "Replaces the revocation statistics.", describeJson(statistics), statistics, this::setStatistics);
+        addJsonRoute("GET /health", "Returns this coordinator's role.", null, CoordinatorStatus.getDescriptor(), _ -> coordinator.getStatus());
+        routes.add(new Route("GET", "/metrics", "", "Returns Prometheus metrics.", null, new BodyType(PrometheusMetrics.MEDIA_TYPE, null), _ -> PrometheusMetrics.encodeMetrics(coordinator)));
+        routes.add(new Route("GET", "/v1/openapi.json", "", "Returns this description.", null, new BodyType(Route.JSON_MEDIA_TYPE, null), _ -> OpenApiDocument.formatDocument(routes).getBytes(UTF_8)));
+    }
+
+    /** {@code operation} is the method, a space, the path and optionally {@code ?parameter}. */
+    private void addJsonRoute(
+            String operation,
+            String summary,
+            @Nullable BodyType requestType,
+            Descriptor responseSchema,
+            JsonHandler handler) {
+        String[] parts = (operation + "?").split("[ ?]", -1);
+        routes.add(
+                new Route(
+                        parts[0],
+                        parts[1],
+                        parts[2],
+                        summary,
+                        requestType,
+                        describeJson(responseSchema),
+                        request -> encodeJson(handler.handleRequest(request))));
+    }
+
+    static byte[] encodeJson(Message message) throws InvalidProtocolBufferException {
+        return (PRINTER.print(message) + "\n").getBytes(UTF_8);
+    }
+
+    private LeaderService getLeader() throws NotLeaderException {
+        return coordinator
+                .findLeaderService()
+                .orElseThrow(() -> new NotLeaderException("this coordinator does not lead"));
+    }
+
+    private Message findJar(ApiRequest request) throws IOException {
+        getLeader();
+        String sha256 = request.getPathParameter("jar_sha256");
+        if (!jars.containsJar(sha256)) {
+            throw ErrorCode.NOT_FOUND.createException("there is no jar " + sha256);
+        }
+        return Empty.getDefaultInstance();
+    }
+
+    private Message storeJar(ApiRequest request) throws IOException {
+        getLeader();
+        jars.storeJar(request.getPathParameter("jar_sha256"), request.openBody(SizeLimits.MAX_JAR_BYTES));
+        return Empty.getDefaultInstance();
+    }
+
+    private Message setPrice(ApiRequest request) throws IOException, InterruptedException {
+        String pool = request.getPathParameter("pool");
+        SizeLimits.checkLimit("the length of pool", pool.length(), SizeLimits.MAX_NAME_LENGTH);
+        PriceChanged price = request.parseBody(PriceChanged.newBuilder()).setPool(pool).build();
+        if (!(price.getPrice() > 0 && Double.isFinite(price.getPrice()))) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "price=" + price.getPrice() + " must be a positive number");
+        }
+        getLeader().setPrice(price);
+        return price;
+    }
+
+    private Message setStatistics(ApiRequest request) throws IOException, InterruptedException {
+        RevocationStatistics statistics = request.parseBody(RevocationStatistics.newBuilder()).build();
+        checkNumbers(statistics);
+        for (Message pool : statistics.getPoolsList()) {
+            checkNumbers(pool);
+        }
+        getLeader().setStatistics(statistics);
+        return statistics;
+    }
+
+    private static void checkNumbers(Message message) throws RequestRefusedException {
+        for (var field : message.getAllFields().entrySet()) {
+            if (field.getValue() instanceof Double value && !(value >= 0 && Double.isFinite(value))) {
+                throw ErrorCode.INVALID_REQUEST.createException(
+                        field.getKey().getName() + "=" + value + " must be finite and at least 0");
+            }
+        }
+    }
+}

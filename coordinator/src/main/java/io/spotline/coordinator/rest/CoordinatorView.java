@@ -1,0 +1,17 @@
+package io.spotline.coordinator.rest;
+
+import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.CoordinatorStatus;
+import java.util.Optional;
+
+/** What the API needs to know about the coordinator that serves it. */
+public interface CoordinatorView {
+    /** Returns empty unless this coordinator leads. */
+    Optional<LeaderService> findLeaderService();
+
+    /** Returns the last known leader, if that is another coordinator. */
+    Optional<CoordinatorAddress> findOtherLeader();
+
+    CoordinatorStatus getStatus();
+}

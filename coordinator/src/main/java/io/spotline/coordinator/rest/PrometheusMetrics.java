@@ -1,0 +1,92 @@
+package io.spotline.coordinator.rest;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.WorkerStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** The metrics of one scrape. A follower reports only that it does not lead. */
+final class PrometheusMetrics {
+    static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final List<MetricSnapshot> gauges = new ArrayList<>();
+
+    private PrometheusMetrics() {}
+
+    static byte[] encodeMetrics(CoordinatorView coordinator) throws IOException, InterruptedException {
+        PrometheusMetrics metrics = new PrometheusMetrics();
+        Optional<LeaderService> leader = coordinator.findLeaderService();
+        metrics.addGauge("leader", "1 if this coordinator leads.", Map.of(Labels.EMPTY, leader.isPresent() ? 1.0 : 0.0));
+        if (leader.isPresent()) {
+            metrics.addClusterGauges(leader.get().getClusterStatus());
+            metrics.addJobGauges(leader.get().listJobs().getJobsList());
+        }
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics.gauges));
+        return output.toByteArray();
+    }
+
+    private void addClusterGauges(ClusterStatus cluster) {
+        addGauge("store_reachable", "1 if the leader reaches the object store.", Map.of(Labels.EMPTY, cluster.getStoreReachable() ? 1.0 : 0.0));
+        addGauge("coordinators", "Coordinators by role.", sumByLabel(cluster.getCoordinatorsList(), "role", CoordinatorStatus::getRole, _ -> 1));
+        List<WorkerStatus> workers = cluster.getWorkersList();
+        addPoolGauge("workers", "Registered workers.", workers, _ -> 1);
+        addPoolGauge("draining_workers", "Workers with a revocation notice.", workers, worker -> worker.getDraining() ? 1 : 0);
+        addPoolGauge("slots", "Task slots.", workers, WorkerStatus::getSlotCount);
+        addPoolGauge("running_tasks", "Running tasks.", workers, WorkerStatus::getRunningTaskCount);
+        addPoolGauge("stored_bytes", "Partition bytes on workers' disks.", workers, WorkerStatus::getStoredBytes);
+    }
+
+    private void addJobGauges(List<JobReport> jobs) {
+        addGauge("jobs", "Retained jobs by state.", sumByLabel(jobs, "state", JobReport::getState, _ -> 1));
+        List<JobReport> unfinished = jobs.stream().filter(job -> !JobStates.isTerminal(job.getState())).toList();
+        addJobGauge("wall_seconds", "Time since the submission.", unfinished, JobReport::getWallSeconds);
+        addJobGauge("compute_seconds", "Slot time of all attempts.", unfinished, JobReport::getComputeSeconds);
+        addJobGauge("recomputed_seconds", "Slot time that was lost or repeated.", unfinished, JobReport::getRecomputedSeconds);
+        addJobGauge("billed_worker_seconds", "Billed worker time.", unfinished, JobReport::getBilledWorkerSeconds);
+        addJobGauge("revocations", "Workers lost during the job.", unfinished, JobReport::getRevocationCount);
+        addJobGauge("saved_checkpoints", "Saved checkpoints.", unfinished, JobReport::getSavedCheckpointCount);
+    }
+
+    private void addPoolGauge(String name, String help, List<WorkerStatus> workers, ToDoubleFunction<WorkerStatus> value) {
+        addGauge(name, help, sumByLabel(workers, "pool", WorkerStatus::getPool, value));
+    }
+
+    private void addJobGauge(String name, String help, List<JobReport> jobs, ToDoubleFunction<JobReport> value) {
+        addGauge("job_" + name, help, sumByLabel(jobs, "job_id", JobReport::getJobId, value));
+    }
+
+    private static <T> Map<Labels, Double> sumByLabel(
+            List<T> items, String labelName, Function<T, String> label, ToDoubleFunction<T> value) {
+        return items.stream()
+                .collect(
+                        Collectors.groupingBy(
+                                item -> Labels.of(labelName, label.apply(item)),
+                                Collectors.summingDouble(value)));
+    }
+
+    private void addGauge(String name, String help, Map<Labels, Double> values) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("spotline_" + name).help(help);
+        values.forEach(
+                (labels, value) ->
+                        gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+        gauges.add(gauge.build());
+    }
+}

@@ -1,0 +1,92 @@
+package io.spotline.coordinator.submission;
+
+import io.spotline.protocol.PartitionCounts;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.storage.OutputLayout;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Checks the rules of plan.proto, on which the scheduler relies. */
+final class GraphValidator {
+    private final StageGraph graph;
+    private final BitSet consumedStages = new BitSet();
+    private final Set<String> outputNames = new HashSet<>();
+
+    private GraphValidator(StageGraph graph) {
+        this.graph = graph;
+    }
+
+    static void validateGraph(StageGraph graph) throws RequestRefusedException {
+        SizeLimits.checkLimit("the stage count", graph.getStagesCount(), SizeLimits.MAX_STAGE_COUNT);
+        if (graph.getStagesCount() == 0) {
+            throw ErrorCode.INVALID_GRAPH.createException("the graph has no stage");
+        }
+        GraphValidator validator = new GraphValidator(graph);
+        for (int stageIndex = graph.getStagesCount() - 1; stageIndex >= 0; stageIndex--) {
+            Stage stage = graph.getStages(stageIndex);
+            try {
+                validator.validateInputs(stageIndex, stage);
+                validator.validateOutput(stageIndex, stage);
+            } catch (IllegalArgumentException e) {
+                throw ErrorCode.INVALID_GRAPH.createException(
+                        "stage %d (%s): %s".formatted(stageIndex, stage.getName(), e.getMessage()));
+            }
+        }
+    }
+
+    private void validateInputs(int stageIndex, Stage stage) {
+        Set<InputKind> kinds = EnumSet.noneOf(InputKind.class);
+        for (StageInput input : stage.getInputsList()) {
+            int inputIndex = input.getStageIndex();
+            checkRule(
+                    inputIndex >= 0 && inputIndex < stageIndex,
+                    "input stage_index=" + inputIndex + " is not an earlier stage");
+            OutputKind inputOutputKind = graph.getStages(inputIndex).getOutputKind();
+            checkRule(input.getKind() != InputKind.UNRECOGNIZED, "an input kind is unknown");
+            checkRule(
+                    inputOutputKind != OutputKind.OUTPUT_KIND_SINK,
+                    "input stage " + inputIndex + " is a sink");
+            checkRule(
+                    input.getKind() != InputKind.INPUT_KIND_SHUFFLE
+                            || inputOutputKind == OutputKind.OUTPUT_KIND_SHUFFLED,
+                    "the output of shuffle input stage " + inputIndex + " is not shuffled");
+            kinds.add(input.getKind());
+            consumedStages.set(inputIndex);
+        }
+        kinds.retainAll(Set.of(InputKind.INPUT_KIND_NARROW, InputKind.INPUT_KIND_SHUFFLE));
+        checkRule(
+                kinds.size() + (stage.hasSource() ? 1 : 0) <= 1,
+                "it combines more than one of a source, narrow inputs and shuffle inputs");
+        checkRule(stage.getSource().getRangeCount() >= 0, "range_count is negative");
+        checkRule(
+                stage.getFixedTaskCount() >= 0
+                        && stage.getFixedTaskCount() <= PartitionCounts.MAX_TASK_COUNT,
+                "fixed_task_count is not between 0 and " + PartitionCounts.MAX_TASK_COUNT);
+    }
+
+    /** Later stages have been validated. */
+    private void validateOutput(int stageIndex, Stage stage) {
+        checkRule(stage.getOutputKind() != OutputKind.UNRECOGNIZED, "output_kind is unknown");
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
+            checkRule(consumedStages.get(stageIndex), "it does not lead to a sink");
+            return;
+        }
+        String path = OutputLayout.getFinalPath(stage.getOutputName(), stage.getFileSuffix(), 0, 1);
+        checkRule(!path.startsWith("_"), "output_name starts with '_', which is reserved");
+        checkRule(
+                outputNames.add(stage.getOutputName()),
+                "another sink has output_name=" + stage.getOutputName());
+    }
+
+    private static void checkRule(boolean isSatisfied, String violation) {
+        if (!isSatisfied) {
+            throw new IllegalArgumentException(violation);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.spotline.coordinator.submission;
+
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/** Job jars in the store, named by their SHA-256. Thread-safe. */
+public final class JarRepository {
+    private static final Pattern SHA256_FORMAT = Pattern.compile("[0-9a-f]{64}");
+    private static final int MAX_CACHED_JAR_COUNT = 4;
+
+    private final ObjectStore store;
+    private final StoreLayout layout;
+    private final Path temporaryDirectory;
+    private final SequencedMap<String, Set<String>> entryNamesBySha256 = new LinkedHashMap<>();
+
+    public JarRepository(ObjectStore store, StoreLayout layout, Path temporaryDirectory) {
+        this.store = store;
+        this.layout = layout;
+        this.temporaryDirectory = temporaryDirectory;
+    }
+
+    public boolean containsJar(String sha256) throws IOException {
+        if (!SHA256_FORMAT.matcher(sha256).matches()) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "jar_sha256='" + sha256 + "' is not 64 lowercase hexadecimal digits");
+        }
+        return store.findObject(layout.getJarUri(sha256)).isPresent();
+    }
+
+    /** Verifies {@code content} and uploads it, unless the store has the jar. */
+    public void storeJar(String sha256, InputStream content) throws IOException {
+        Path file = Files.createTempFile(temporaryDirectory, "upload", ".jar");
+        try {
+            MessageDigest digest = createDigest();
+            try (OutputStream output = new DigestOutputStream(Files.newOutputStream(file), digest)) {
+                content.transferTo(output);
+            }
+            String actualSha256 = HexFormat.of().formatHex(digest.digest());
+            if (!actualSha256.equals(sha256)) {
+                throw ErrorCode.BAD_JAR.createException(
+                        "the body has SHA-256 " + actualSha256 + "; expected " + sha256);
+            }
+            indexJar(sha256, file);
+            if (!containsJar(sha256)) {
+                store.putFile(layout.getJarUri(sha256), file);
+            }
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    /** Refuses unless the jar is stored and has the class. */
+    void checkClass(String sha256, String className) throws IOException {
+        if (!containsJar(sha256)) {
+            throw ErrorCode.BAD_JAR.createException(
+                    "jar " + sha256 + " has not been uploaded; PUT it to /v1/jars/" + sha256);
+        }
+        Set<String> entryNames = findCachedEntryNames(sha256);
+        if (entryNames == null) {
+            Path file = Files.createTempFile(temporaryDirectory, "download", ".jar");
+            try {
+                store.downloadFile(layout.getJarUri(sha256), file);
+                entryNames = indexJar(sha256, file);
+            } finally {
+                Files.deleteIfExists(file);
+            }
+        }
+        if (!entryNames.contains(className.replace('.', '/') + ".class")) {
+            throw ErrorCode.BAD_JAR.createException("the jar has no class '" + className + "'");
+        }
+    }
+
+    private Set<String> indexJar(String sha256, Path file) throws IOException {
+        try (ZipFile jar = new ZipFile(file.toFile())) {
+            Set<String> entryNames = jar.stream().map(ZipEntry::getName).collect(Collectors.toSet());
+            cacheEntryNames(sha256, entryNames);
+            return entryNames;
+        } catch (ZipException e) {
+            throw ErrorCode.BAD_JAR.createException(
+                    "the jar is not a zip archive: " + e.getMessage());
+        }
+    }
+
+    private synchronized @Nullable Set<String> findCachedEntryNames(String sha256) {
+        return entryNamesBySha256.get(sha256);
+    }
+
+    private synchronized void cacheEntryNames(String sha256, Set<String> entryNames) {
+        entryNamesBySha256.putLast(sha256, entryNames);
+        if (entryNamesBySha256.size() > MAX_CACHED_JAR_COUNT) {
+            entryNamesBySha256.pollFirstEntry();
+        }
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.spotline.coordinator.submission;
+
+/** The limits on requests. docs/rest-api.md states them. */
+public final class SizeLimits {
+    public static final int MAX_JAR_BYTES = 512 << 20;
+    public static final int MAX_REQUEST_BYTES = 16 << 20;
+    public static final int MAX_NAME_LENGTH = 256;
+    static final int MAX_STAGE_COUNT = 20_000;
+    static final int MAX_INPUT_FILE_COUNT = 250_000;
+
+    /** The submission record with its pinned inputs, about 150 bytes per split. */
+    static final int MAX_PLAN_BYTES = 64 << 20;
+
+    private SizeLimits() {}
+
+    public static void checkLimit(String quantity, long value, long limit)
+            throws RequestRefusedException {
+        if (value > limit) {
+            throw ErrorCode.LIMIT_EXCEEDED.createException(
+                    "%s is %d, which exceeds the limit of %d".formatted(quantity, value, limit));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.spotline.coordinator.submission;
+
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.execution.source.SplitPlanner;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.storage.Globs;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a request into a {@code job_submitted} record, or refuses it. Thread-safe. */
+public final class SubmissionPlanner {
+    private final ObjectStore store;
+    private final StoreLayout layout;
+    private final JarRepository jars;
+
+    public SubmissionPlanner(ObjectStore store, StoreLayout layout, JarRepository jars) {
+        this.store = store;
+        this.layout = layout;
+        this.jars = jars;
+    }
+
+    /** Makes the checks that need no I/O, and returns the submission without pinned inputs. */
+    public JobSubmitted createSubmission(SubmitRequest request, long jobId)
+            throws RequestRefusedException {
+        SizeLimits.checkLimit(
+                "the length of name", request.getName().length(), SizeLimits.MAX_NAME_LENGTH);
+        SizeLimits.checkLimit(
+                "the length of idempotency_key",
+                request.getIdempotencyKey().length(),
+                SizeLimits.MAX_NAME_LENGTH);
+        try {
+            PolicyKind.parseName(request.getOptions().getPolicy());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.UNKNOWN_POLICY.createException(String.valueOf(e.getMessage()));
+        }
+        if (request.getOptions().getMinWorkerCount() < 0) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "min_worker_count=" + request.getOptions().getMinWorkerCount() + " is negative");
+        }
+        GraphValidator.validateGraph(request.getGraph());
+        return JobSubmitted.newBuilder()
+                .setDefinition(
+                        JobDefinition.newBuilder()
+                                .setJobId(jobId)
+                                .setName(request.getName().isEmpty() ? request.getClassName() : request.getName())
+                                .setJarUri(layout.getJarUri(request.getJarSha256()))
+                                .setJarSha256(request.getJarSha256())
+                                .setClassName(request.getClassName())
+                                .putAllArguments(request.getArgumentsMap())
+                                .setFingerprint(request.getGraph().getFingerprint())
+                                .setOutputUri(normalizeOutputUri(request.getOutputUri()))
+                                .setCheckpointUri(layout.getCheckpointUri(jobId)))
+                .setGraph(request.getGraph())
+                .setOptions(request.getOptions())
+                .setIdempotencyKey(request.getIdempotencyKey())
+                .build();
+    }
+
+    /** Returns the one spelling of the URI, so that reservations can be compared as text. */
+    private String normalizeOutputUri(String outputUri) throws RequestRefusedException {
+        String normalized;
+        try {
+            if (StorageUris.isS3Uri(outputUri)) {
+                normalized = outputUri.replaceFirst("/+$", "");
+                String key = StorageUris.getKey(normalized);
+                if (!key.isEmpty() && !StorageUris.isContainedPath(key)) {
+                    throw new IllegalArgumentException(outputUri + " has an empty, . or .. segment");
+                }
+            } else {
+                normalized = StorageUris.formatFileUri(StorageUris.getPath(outputUri));
+            }
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException("invalid output_uri: " + e.getMessage());
+        }
+        if (layout.overlapsUri(normalized)) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "output_uri=%s overlaps the cluster's own data under %s"
+                            .formatted(outputUri, layout.storeUri()));
+        }
+        return normalized;
+    }
+
+    /** Checks the output and the jar in the store, and returns the submission with its splits. */
+    public JobSubmitted pinInputs(JobSubmitted submission) throws IOException {
+        JobDefinition definition = submission.getDefinition();
+        if (new OutputPublisher(store).isOutputPresent(definition.getOutputUri())) {
+            throw ErrorCode.OUTPUT_EXISTS.createException(
+                    "output " + definition.getOutputUri() + " already exists");
+        }
+        jars.checkClass(definition.getJarSha256(), definition.getClassName());
+        StageGraph.Builder graph = submission.getGraph().toBuilder();
+        // Sources with the same glob must see the same versions of the same objects.
+        Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
+        long fileCount = 0;
+        long planBytes = submission.getSerializedSize();
+        for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
+            if (!graph.getStages(stageIndex).hasSource()) {
+                continue;
+            }
+            Source source = graph.getStages(stageIndex).getSource();
+            List<InputSplit> objects = objectsByGlob.get(source.getGlob());
+            if (objects == null) {
+                objects = listInputs(source.getGlob());
+                objectsByGlob.put(source.getGlob(), objects);
+            }
+            fileCount += objects.size();
+            SizeLimits.checkLimit("the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
+            Source pinned =
+                    source.toBuilder()
+                            .clearTasks()
+                            .addAllTasks(SplitPlanner.planTasks(source, objects, this::readPrefix))
+                            .build();
+            planBytes += pinned.getSerializedSize();
+            SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
+            graph.getStagesBuilder(stageIndex).setSource(pinned);
+        }
+        return submission.toBuilder().setGraph(graph).build();
+    }
+
+    private List<InputSplit> listInputs(String glob) throws IOException {
+        List<ObjectInfo> objects;
+        try {
+            objects = Globs.expandGlob(store, glob);
+        } catch (ObjectNotFoundException e) {
+            throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException("input " + glob + ": " + e.getMessage());
+        }
+        if (objects.isEmpty()) {
+            throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
+        }
+        return objects.stream()
+                .map(
+                        object ->
+                                InputSplit.newBuilder()
+                                        .setUri(object.uri())
+                                        .setObjectLength(object.length())
+                                        .setEtag(object.etag())
+                                        .build())
+                .toList();
+    }
+
+    private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {
+        ObjectInfo object = new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
+        try (InputStream input = store.openRange(object, 0, byteCount)) {
+            return input.readAllBytes();
+        }
+    }
+}
