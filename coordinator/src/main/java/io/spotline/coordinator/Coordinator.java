@@ -60,7 +60,8 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /** Like {@link #start(CoordinatorConfig)}, with a store client that the coordinator closes. */
-    public static Coordinator start(CoordinatorConfig config, ObjectStore store) throws IOException {
+    public static Coordinator start(CoordinatorConfig config, ObjectStore store)
+            throws IOException {
         return start(config, CoordinatorEnvironment.createDefault(store));
     }
 
@@ -90,14 +91,15 @@ public final class Coordinator implements AutoCloseable {
         return new StoreLayout(StorageUris.resolveUri(storeUri, Path.of("").toAbsolutePath()));
     }
 
-    private synchronized void startComponents(CoordinatorConfig config, CoordinatorEnvironment environment)
-            throws IOException {
+    private synchronized void startComponents(
+            CoordinatorConfig config, CoordinatorEnvironment environment) throws IOException {
         ObjectStore store = addResource(environment.store());
         Credentials credentials = Credentials.loadBundle(config.credentialsPath());
         StoreLayout layout = createLayout(config.storeUri());
         GroupRegistry registry = new GroupRegistry(store, layout);
         DataDirectory dataDirectory = addResource(new DataDirectory(config.dataDirectory()));
-        JarRepository jars = new JarRepository(store, layout, dataDirectory.createTemporaryDirectory());
+        JarRepository jars =
+                new JarRepository(store, layout, dataDirectory.createTemporaryDirectory());
         LeadershipMonitor leadership =
                 new LeadershipMonitor(
                         new LeaderContext(
@@ -110,14 +112,26 @@ public final class Coordinator implements AutoCloseable {
                                 config.workerTimeout(),
                                 environment.cleanupDelays()));
         RaftSettings raftSettings =
-                new RaftSettings(config.address(), credentials, config.electionTimeout(), environment.snapshotInterval());
+                new RaftSettings(
+                        config.address(),
+                        credentials,
+                        config.electionTimeout(),
+                        environment.snapshotInterval());
         MemberSupervisor supervisor =
-                new MemberSupervisor(raftSettings, config.groupAddresses(), dataDirectory, registry, leadership::signalChange);
+                new MemberSupervisor(
+                        raftSettings,
+                        config.groupAddresses(),
+                        dataDirectory,
+                        registry,
+                        leadership::signalChange);
         CoordinatorView view = new View(config.address(), supervisor, leadership);
         WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader);
         addResource(new RestServer(config.address(), credentials, view, jars));
         startWorkerServer(config, credentials, workerEndpoint);
-        startLoop("leadership", () -> leadership.monitorLeadership(supervisor, workerEndpoint), leadership::requestStop);
+        startLoop(
+                "leadership",
+                () -> leadership.monitorLeadership(supervisor, workerEndpoint),
+                leadership::requestStop);
         startLoop("membership", supervisor::superviseMember, supervisor::requestStop);
     }
 
@@ -125,14 +139,20 @@ public final class Coordinator implements AutoCloseable {
             CoordinatorConfig config, Credentials credentials, WorkerEndpoint workerEndpoint)
             throws IOException {
         int threadCount =
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_NETWORK_THREAD_COUNT);
-        Transport transport = addResource(new Transport(credentials, "worker-endpoint", threadCount));
+                Math.clamp(
+                        Runtime.getRuntime().availableProcessors() / 2,
+                        1,
+                        MAX_NETWORK_THREAD_COUNT);
+        Transport transport =
+                addResource(new Transport(credentials, "worker-endpoint", threadCount));
         Duration heartbeatInterval =
-                Collections.min(List.of(MAX_HEARTBEAT_INTERVAL, config.workerTimeout().dividedBy(4)));
+                Collections.min(
+                        List.of(MAX_HEARTBEAT_INTERVAL, config.workerTimeout().dividedBy(4)));
         addResource(
                 ControlServer.start(
                         transport,
-                        new InetSocketAddress(config.address().host(), config.address().getWorkerPort()),
+                        new InetSocketAddress(
+                                config.address().host(), config.address().getWorkerPort()),
                         new ControlTimeouts(heartbeatInterval, config.workerTimeout()),
                         workerEndpoint));
     }

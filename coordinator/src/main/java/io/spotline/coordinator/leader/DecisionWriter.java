@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +48,8 @@ final class DecisionWriter {
     }
 
     /**
-     * Completes the log and returns the leader epoch. The epoch is in the log before any worker sees
-     * it, so it increases across recoveries too. Waits out an outage of the store.
+     * Completes the log and returns the leader epoch. The epoch is in the log before any worker
+     * sees it, so it increases across recoveries too. Waits out an outage of the store.
      */
     long startTenure() throws IOException, InterruptedException {
         NumberedEntry last =
@@ -125,17 +124,21 @@ final class DecisionWriter {
         }
     }
 
-    /** Returns a future that completes when all records committed so far are in the log. */
-    synchronized CompletableFuture<Boolean> requestFlush() {
+    synchronized void requestFlush() {
         isFlushRequested = true;
         notifyAll();
+    }
+
+    /** Returns a future that completes when all records committed so far are in the log. */
+    synchronized CompletableFuture<Boolean> flushAsync() {
+        requestFlush();
         return nextFlush.copy();
     }
 
     /** Returns once the record with {@code sequence} is in the log, however long that takes. */
     void awaitLogged(long sequence) throws IOException, InterruptedException {
         if (sequence > loggedSequence) {
-            Futures.awaitResult(requestFlush());
+            Futures.awaitResult(flushAsync());
         }
     }
 
@@ -162,7 +165,9 @@ final class DecisionWriter {
         return isRetrying;
     }
 
-    /** Sends one request to the store, and throws {@link FencedException} if the log has moved on. */
+    /**
+     * Sends one request to the store, and throws {@link FencedException} if the log has moved on.
+     */
     void probeLog() throws IOException {
         long number = attemptedNumber;
         if (log.containsEntry(number + 1) && number > 0 && number == attemptedNumber) {

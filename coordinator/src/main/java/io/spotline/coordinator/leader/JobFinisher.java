@@ -51,7 +51,6 @@ final class JobFinisher {
     private final OutputPublisher publisher;
     private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
     private final Map<Long, String> publicationProblemsByJobId = new ConcurrentHashMap<>();
-    private long handledSequence;
 
     JobFinisher(Leader leader, LeaderContext context) {
         this.leader = leader;
@@ -65,14 +64,14 @@ final class JobFinisher {
         return Optional.ofNullable(publicationProblemsByJobId.get(jobId));
     }
 
-    /** Starts the work that follows from the records committed since the last call. */
-    synchronized void handleNewRecords() {
-        for (StateRecord committed : state.getRecordsAfter(handledSequence)) {
-            handledSequence = committed.getSequence();
+    /** Starts the work that follows from committed records. A repeated record does no harm. */
+    void handleRecords(List<StateRecord> records) {
+        for (StateRecord committed : records) {
             MetadataRecord record = committed.getRecord();
             switch (record.getRecordCase()) {
                 case COMMIT_DECIDED -> startTask(committed, job -> publishJob(job, record));
-                case CHECKPOINT_RELEASED -> startTask(committed, job -> deleteCheckpoint(job, record));
+                case CHECKPOINT_RELEASED ->
+                        startTask(committed, job -> deleteCheckpoint(job, record));
                 case JOB_ENDED -> startTask(committed, job -> cleanJob(job, record));
                 default -> {}
             }
@@ -92,7 +91,8 @@ final class JobFinisher {
                         job ->
                                 leader.startTask(
                                         () -> {
-                                            leader.getDecisions().awaitLogged(decision.getSequence());
+                                            leader.getDecisions()
+                                                    .awaitLogged(decision.getSequence());
                                             task.runTask(job);
                                         }));
     }
@@ -111,7 +111,8 @@ final class JobFinisher {
                         .clearStallReason()
                         .setState(failure.isEmpty() ? JobStates.COMPLETED : JobStates.FAILED);
         failure.ifPresent(report::setFailure);
-        leader.getAppender().commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
+        leader.getAppender()
+                .commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
         publicationProblemsByJobId.remove(jobId);
     }
 
@@ -160,7 +161,8 @@ final class JobFinisher {
     private void cleanJob(JobDefinition job, MetadataRecord end)
             throws IOException, InterruptedException {
         Duration elapsed =
-                Duration.of(leader.getClock().getNowMicros() - end.getTimeMicros(), ChronoUnit.MICROS);
+                Duration.of(
+                        leader.getClock().getNowMicros() - end.getTimeMicros(), ChronoUnit.MICROS);
         Duration previousDelay = elapsed.isNegative() ? Duration.ZERO : elapsed;
         for (Duration delay : context.cleanupDelays()) {
             if (delay.compareTo(previousDelay) > 0) {
@@ -168,7 +170,8 @@ final class JobFinisher {
                 previousDelay = delay;
             }
             retryDeletion(
-                    job, () -> publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId()));
+                    job,
+                    () -> publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId()));
             retryDeletion(job, () -> context.store().deletePrefix(job.getCheckpointUri()));
         }
         leader.getAppender()

@@ -104,7 +104,8 @@ final class JobReporter {
 
     private static String describeRecord(MetadataRecord record) {
         if (record.hasJobSubmitted()) {
-            return "submitted with output " + record.getJobSubmitted().getDefinition().getOutputUri();
+            return "submitted with output "
+                    + record.getJobSubmitted().getDefinition().getOutputUri();
         }
         JobReport report = record.getJobEnded();
         return report.hasFailure()

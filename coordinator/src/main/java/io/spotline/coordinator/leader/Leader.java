@@ -3,12 +3,13 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -43,11 +44,13 @@ final class Leader {
     private final JobFinisher finisher;
     private final JobReporter reporter;
     private final Thread appenderThread;
-    private final Thread schedulerThread;
+
     private final ExecutorService tasks =
-            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("leader-task-", 0).factory());
+            Executors.newThreadPerTaskExecutor(
+                    Thread.ofVirtual().name("leader-task-", 0).factory());
     private volatile @Nullable SchedulerLoop loop;
     private volatile boolean isClosed;
+    private @Nullable Thread schedulerThread;
 
     /** {@code failureListener} learns of errors after which the tenure must be closed. */
     Leader(
@@ -66,8 +69,8 @@ final class Leader {
         storeProbe = new StoreProbe(decisions);
         finisher = new JobFinisher(this, context);
         reporter = new JobReporter(this);
-        appenderThread = createThread("raft-appender", () -> appender.runAppender(this::handleCommit));
-        schedulerThread = createThread("scheduler", this::runScheduler);
+        appenderThread =
+                createThread("raft-appender", () -> appender.runAppender(this::handleCommit));
     }
 
     void start() {
@@ -92,9 +95,9 @@ final class Leader {
                         getState().getRestoreEpoch(),
                         clock,
                         appender,
-                        new RecordFeed(getState(), decisions));
+                        decisions);
         startLoop(newLoop);
-        decisions.runWriter(newLoop::postRecords);
+        decisions.runWriter(() -> newLoop.postRecords(List.of()));
     }
 
     private synchronized void startLoop(SchedulerLoop newLoop) {
@@ -114,9 +117,11 @@ final class Leader {
                                 .formatted(member.getMemberId(), newLoop.getLeaderEpoch()));
             }
         }
+        List<StateRecord> retainedRecords = getState().getRecordsAfter(0);
+        schedulerThread = createThread("scheduler", () -> runScheduler(newLoop, retainedRecords));
         schedulerThread.start();
         workerEndpoint.setLoop(newLoop);
-        finisher.handleNewRecords();
+        finisher.handleRecords(retainedRecords);
         notifyAll();
     }
 
@@ -131,9 +136,10 @@ final class Leader {
         return loop != null;
     }
 
-    private void runScheduler() throws InterruptedException {
+    private void runScheduler(SchedulerLoop newLoop, List<StateRecord> retainedRecords)
+            throws InterruptedException {
         try {
-            Objects.requireNonNull(loop).runLoop();
+            newLoop.runLoop(retainedRecords);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             LOG.error("the scheduler failed; recreating it from the replicated records", e);
             for (JobMetadata job : getState().getJobs()) {
@@ -146,13 +152,11 @@ final class Leader {
         }
     }
 
-    private void handleCommit() {
+    private synchronized void handleCommit(List<StateRecord> records) {
         SchedulerLoop currentLoop = loop;
-        if (currentLoop != null) {
-            currentLoop.postRecords();
-            finisher.handleNewRecords();
-        }
-        synchronized (this) {
+        if (currentLoop != null && !records.isEmpty()) {
+            currentLoop.postRecords(records);
+            finisher.handleRecords(records);
             notifyAll();
         }
     }
@@ -244,11 +248,14 @@ final class Leader {
         synchronized (this) {
             isClosed = true;
             workerEndpoint.setLoop(null);
+            if (schedulerThread != null) {
+                schedulerThread.interrupt();
+            }
             notifyAll();
         }
         appender.close();
         decisions.close();
-        schedulerThread.interrupt();
+
         tasks.shutdownNow();
         appenderThread.join();
     }

@@ -19,7 +19,9 @@ final class LeaderClock {
                         .max()
                         .orElse(0);
         startMicros =
-                Math.max(latestRecordMicros, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+                Math.max(
+                        latestRecordMicros,
+                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     long getNowMicros() {

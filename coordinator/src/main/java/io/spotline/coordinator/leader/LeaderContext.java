@@ -13,8 +13,8 @@ import java.util.function.Function;
 /**
  * What all tenures of one coordinator share.
  *
- * @param cleanupDelays the times after a job's end at which its temporary data is deleted. The later
- *     passes remove the uploads of workers that learned of the end late.
+ * @param cleanupDelays the times after a job's end at which its temporary data is deleted. The
+ *     later passes remove the uploads of workers that learned of the end late.
  */
 public record LeaderContext(
         ObjectStore store,

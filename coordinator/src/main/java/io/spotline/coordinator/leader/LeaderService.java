@@ -72,13 +72,16 @@ public final class LeaderService {
         return reporter.createReport(jobId);
     }
 
-    private void commitSubmission(JobSubmitted submission) throws IOException, InterruptedException {
+    private void commitSubmission(JobSubmitted submission)
+            throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
         if (state.findOutputOwner(definition.getOutputUri()).isEmpty()) {
             JobSubmitted pinned = context.planner().pinInputs(submission);
             RecordOutcome outcome =
                     appender.commitRecord(
-                            leader.getClock().createRecord(definition.getJobId()).setJobSubmitted(pinned));
+                            leader.getClock()
+                                    .createRecord(definition.getJobId())
+                                    .setJobSubmitted(pinned));
             if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
                 return;
             }
@@ -130,7 +133,8 @@ public final class LeaderService {
     }
 
     /** Waits up to {@code waitTime} for the job to end. */
-    public JobReport getJob(long jobId, Duration waitTime) throws IOException, InterruptedException {
+    public JobReport getJob(long jobId, Duration waitTime)
+            throws IOException, InterruptedException {
         leader.awaitJobEnd(jobId, waitTime);
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
@@ -144,7 +148,10 @@ public final class LeaderService {
         JobList.Builder list = JobList.newBuilder();
         for (JobMetadata job : state.getJobs()) {
             list.addJobs(
-                    reporter.createReport(job).toBuilder().clearStages().clearDecisions().clearTimeline());
+                    reporter.createReport(job).toBuilder()
+                            .clearStages()
+                            .clearDecisions()
+                            .clearTimeline());
         }
         return list.build();
     }
@@ -175,6 +182,7 @@ public final class LeaderService {
         return state.getClusterRecords().stream()
                 .filter(MetadataRecord::hasStatistics)
                 .map(MetadataRecord::getStatistics)
+                .map(LeaderService::removeSchedulerFields)
                 .findAny()
                 .orElse(RevocationStatistics.getDefaultInstance());
     }
@@ -182,8 +190,14 @@ public final class LeaderService {
     public void setStatistics(RevocationStatistics statistics)
             throws IOException, InterruptedException {
         awaitRestoredState();
-        appender.commitRecord(leader.getClock().createRecord(0).setStatistics(statistics));
+        appender.commitRecord(
+                leader.getClock().createRecord(0).setStatistics(removeSchedulerFields(statistics)));
         awaitDecision();
+    }
+
+    /** A scheduler ignores records with its own id, and awaits the recorded worker count. */
+    private static RevocationStatistics removeSchedulerFields(RevocationStatistics statistics) {
+        return statistics.toBuilder().clearSchedulerId().clearWorkerCount().build();
     }
 
     /**
@@ -206,8 +220,9 @@ public final class LeaderService {
         boolean isLogged =
                 Futures.awaitResult(
                         leader.getDecisions()
-                                .requestFlush()
-                                .completeOnTimeout(false, DECISION_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+                                .flushAsync()
+                                .completeOnTimeout(
+                                        false, DECISION_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
         if (!isLogged) {
             throw ErrorCode.STORE_UNREACHABLE.createException(
                     "the request is replicated but not yet in the decision log in %s; repeat it"

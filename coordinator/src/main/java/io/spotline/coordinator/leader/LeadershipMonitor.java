@@ -73,7 +73,9 @@ public final class LeadershipMonitor {
         try {
             leader.start();
             service = new LeaderService(leader, context);
-            while (!isStopRequested && failure.get() == null && member.findLeaderTerm().equals(term)) {
+            while (!isStopRequested
+                    && failure.get() == null
+                    && member.findLeaderTerm().equals(term)) {
                 awaitSignal();
             }
             return failure.get();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +86,8 @@ final class RecordAppender {
                     .addRecordsBuilder()
                     .setRecord(clock.createRecord(jobId))
                     .setLogMessage(
-                            message.substring(0, Math.min(message.length(), MAX_LOG_MESSAGE_LENGTH)));
+                            message.substring(
+                                    0, Math.min(message.length(), MAX_LOG_MESSAGE_LENGTH)));
         }
     }
 
@@ -101,17 +103,20 @@ final class RecordAppender {
     }
 
     /**
-     * Commits batches and runs {@code commitListener} after each, until this appender is closed or
-     * Raft fails a batch. Do not interrupt the thread: Ratis appends to its log on it.
+     * Commits batches and passes the accepted records to {@code commitListener}, until this
+     * appender is closed or Raft fails a batch. Do not interrupt the thread: Ratis appends to its
+     * log on it.
      */
-    void runAppender(Runnable commitListener) throws IOException, InterruptedException {
+    void runAppender(Consumer<List<StateRecord>> commitListener)
+            throws IOException, InterruptedException {
         while (true) {
             Batch batch = takeBatch();
             try {
                 batch.command.setExpectedPosition(member.getState().getPosition());
+                StateCommand command = batch.command.build();
                 List<RecordOutcome> outcomes =
-                        member.commitCommand(term, batch.command.build()).getOutcomesList();
-                commitListener.run();
+                        member.commitCommand(term, command).getOutcomesList();
+                commitListener.accept(selectAcceptedRecords(command, outcomes));
                 batch.outcomes.complete(outcomes);
             } finally {
                 if (!batch.outcomes.isDone()) {
@@ -119,6 +124,18 @@ final class RecordAppender {
                 }
             }
         }
+    }
+
+    private static List<StateRecord> selectAcceptedRecords(
+            StateCommand command, List<RecordOutcome> outcomes) {
+        long sequence = command.getExpectedPosition().getSequence();
+        List<StateRecord> accepted = new ArrayList<>();
+        for (int index = 0; index < outcomes.size(); index++) {
+            if (outcomes.get(index) == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
+                accepted.add(command.getRecords(index).toBuilder().setSequence(++sequence).build());
+            }
+        }
+        return accepted;
     }
 
     private synchronized Batch takeBatch() throws IOException, InterruptedException {

@@ -1,49 +1,54 @@
 package io.spotline.coordinator.leader;
 
-import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Selects the committed records for one scheduler, in log order. A {@code checkpoint_saved} record
- * is held until it is in the decision log. Jobs that ended before their delivery are left out.
+ * is held until it is in the decision log. Jobs that ended before the tenure are left out.
  */
 final class RecordFeed {
-    private final MetadataState state;
     private final DecisionWriter decisions;
+    private final Consumer<MetadataRecord> receiver;
     private final Set<Long> unfinishedJobIds = new HashSet<>();
     private final Queue<StateRecord> heldCheckpoints = new ArrayDeque<>();
     private long deliveredSequence;
 
-    RecordFeed(MetadataState state, DecisionWriter decisions) {
-        this.state = state;
+    RecordFeed(DecisionWriter decisions, Consumer<MetadataRecord> receiver) {
         this.decisions = decisions;
+        this.receiver = receiver;
     }
 
-    void deliverRecords(Consumer<MetadataRecord> receiver) {
-        for (StateRecord committed : state.getRecordsAfter(deliveredSequence)) {
+    /** Skips records that were passed before, and releases held ones that have been logged. */
+    void deliverRecords(List<StateRecord> records) {
+        for (StateRecord committed : records) {
+            if (committed.getSequence() <= deliveredSequence
+                    || committed.getAnnotationCase()
+                            != StateRecord.AnnotationCase.ANNOTATION_NOT_SET) {
+                continue;
+            }
             deliveredSequence = committed.getSequence();
             if (committed.getRecord().hasCheckpointSaved()
                     && deliveredSequence > decisions.getLoggedSequence()) {
                 heldCheckpoints.add(committed);
                 decisions.requestFlush();
-            } else if (committed.getAnnotationCase()
-                    == StateRecord.AnnotationCase.ANNOTATION_NOT_SET) {
-                deliverRecord(committed.getRecord(), receiver);
+            } else {
+                deliverRecord(committed.getRecord());
             }
         }
         while (!heldCheckpoints.isEmpty()
                 && heldCheckpoints.element().getSequence() <= decisions.getLoggedSequence()) {
-            deliverRecord(heldCheckpoints.remove().getRecord(), receiver);
+            deliverRecord(heldCheckpoints.remove().getRecord());
         }
     }
 
-    private void deliverRecord(MetadataRecord record, Consumer<MetadataRecord> receiver) {
+    private void deliverRecord(MetadataRecord record) {
         long jobId = record.getJobId();
         // The submission of an ended job has no graph.
         if (record.getJobSubmitted().hasGraph()) {

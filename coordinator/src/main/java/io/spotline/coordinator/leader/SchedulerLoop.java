@@ -3,6 +3,7 @@ package io.spotline.coordinator.leader;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.scheduler.Scheduler;
@@ -15,9 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -37,7 +38,8 @@ final class SchedulerLoop {
     private final RecordAppender appender;
     private final RecordFeed feed;
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
-    private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId = new HashMap<>();
+    private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId =
+            new HashMap<>();
     private final Set<Runnable> queryCancellations = ConcurrentHashMap.newKeySet();
     private volatile boolean isStopped;
 
@@ -47,13 +49,16 @@ final class SchedulerLoop {
             long restoreEpoch,
             LeaderClock clock,
             RecordAppender appender,
-            RecordFeed feed) {
+            DecisionWriter decisions) {
         this.scheduler = scheduler;
         this.config = config;
         this.restoreEpoch = restoreEpoch;
         this.clock = clock;
         this.appender = appender;
-        this.feed = feed;
+        feed =
+                new RecordFeed(
+                        decisions,
+                        record -> handleEvent(new SchedulerEvent.RecordCommitted(record)));
     }
 
     long getLeaderEpoch() {
@@ -61,10 +66,10 @@ final class SchedulerLoop {
     }
 
     /** Runs until it is interrupted or the scheduler throws. */
-    void runLoop() throws InterruptedException {
+    void runLoop(List<StateRecord> retainedRecords) throws InterruptedException {
         List<Runnable> batch = new ArrayList<>();
         try {
-            deliverRecords();
+            feed.deliverRecords(retainedRecords);
             while (true) {
                 scheduler.schedule(clock.getNowMicros()).forEach(this::executeCommand);
                 Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
@@ -99,13 +104,9 @@ final class SchedulerLoop {
         scheduler.handleEvent(clock.getNowMicros(), event);
     }
 
-    private void deliverRecords() {
-        feed.deliverRecords(record -> handleEvent(new SchedulerEvent.RecordCommitted(record)));
-    }
-
-    /** Call after a commit, and after an append to the decision log. */
-    void postRecords() {
-        actions.add(this::deliverRecords);
+    /** Call after a commit, and without records after an append to the decision log. */
+    void postRecords(List<StateRecord> records) {
+        actions.add(() -> feed.deliverRecords(records));
     }
 
     void postEvent(SchedulerEvent event) {
@@ -130,7 +131,8 @@ final class SchedulerLoop {
             connection.close();
             return;
         }
-        ControlConnection<LeaderMessage> superseded = connectionsByWorkerId.put(workerId, connection);
+        ControlConnection<LeaderMessage> superseded =
+                connectionsByWorkerId.put(workerId, connection);
         if (superseded != null) {
             superseded.close();
         }
@@ -170,11 +172,7 @@ final class SchedulerLoop {
             if (isStopped) {
                 return fallback;
             }
-            actions.add(
-                    () -> {
-                        deliverRecords();
-                        result.complete(query.apply(scheduler, clock.getNowMicros()));
-                    });
+            actions.add(() -> result.complete(query.apply(scheduler, clock.getNowMicros())));
             return Futures.awaitResult(result);
         } finally {
             queryCancellations.remove(cancellation);

@@ -47,7 +47,8 @@ final class StoreProbe {
                     silentIntervalCount.incrementAndGet() <= MAX_SILENT_INTERVAL_COUNT
                             && !decisions.isRetrying();
             if (isResponding != isReachable) {
-                LOG.warn("the object store is {}", isResponding ? "reachable again" : "unreachable");
+                LOG.warn(
+                        "the object store is {}", isResponding ? "reachable again" : "unreachable");
                 isReachable = isResponding;
                 changeListener.accept(isResponding);
             }

@@ -23,7 +23,8 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     private record Session(SchedulerLoop loop, long workerId) {}
 
     private final Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier;
-    private final Map<ControlConnection<LeaderMessage>, Session> sessions = new ConcurrentHashMap<>();
+    private final Map<ControlConnection<LeaderMessage>, Session> sessions =
+            new ConcurrentHashMap<>();
     private @Nullable SchedulerLoop currentLoop;
 
     public WorkerEndpoint(Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier) {
@@ -53,12 +54,16 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             ControlConnection<LeaderMessage> connection, Registration registration) {
         long workerId = registration.getPeer().getWorkerId();
         if (workerId == 0 || registration.getSlotCount() < 1) {
-            LOG.warn("refusing worker {}: its id or slot count is 0", connection.getRemoteAddress());
+            LOG.warn(
+                    "refusing worker {}: its id or slot count is 0", connection.getRemoteAddress());
             connection.close();
         } else if (currentLoop == null
                 || registration.getLeaderEpoch() > currentLoop.getLeaderEpoch()) {
             String hint =
-                    leaderAddressSupplier.get().map(CoordinatorAddress::getWorkerEndpoint).orElse("");
+                    leaderAddressSupplier
+                            .get()
+                            .map(CoordinatorAddress::getWorkerEndpoint)
+                            .orElse("");
             connection.sendMessage(
                     LeaderMessage.newBuilder()
                             .setNotLeader(NotLeader.newBuilder().setLeaderAddress(hint))

@@ -3,9 +3,7 @@ package io.spotline.coordinator.metadata;
 import io.spotline.protocol.message.DecisionEntry;
 import io.spotline.protocol.message.StateImage;
 import io.spotline.storage.ObjectStore;
-import io.spotline.storage.StorageUris;
 import java.io.IOException;
-import java.util.Locale;
 
 /**
  * The numbered log in the object store. Numbers are consecutive from 1, and each is claimed by a
@@ -39,7 +37,9 @@ public final class DecisionLog {
         return store.findObject(layout.getDecisionUri(number)).isPresent();
     }
 
-    /** Returns the last entry, with a number of requests logarithmic in its distance from the hint. */
+    /**
+     * Returns the last entry, with a number of requests logarithmic in its distance from the hint.
+     */
     public NumberedEntry readLastEntry(long numberHint) throws IOException {
         long presentNumber = numberHint > 0 && containsEntry(numberHint) ? numberHint : 0;
         long step = 1;

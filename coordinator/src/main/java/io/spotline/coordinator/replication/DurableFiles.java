@@ -1,7 +1,7 @@
 package io.spotline.coordinator.replication;
 
-import io.spotline.coordinator.metadata.StoredFormat;
 import com.google.protobuf.MessageLite;
+import io.spotline.coordinator.metadata.StoredFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;

@@ -12,7 +12,6 @@ import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
-import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +42,8 @@ public final class GroupRegistry {
     /** Fences the current group and returns the epoch of the next one. */
     public int recoverGroup() throws IOException {
         if (findGroup(0).isEmpty()) {
-            throw new UnusableStateException("no coordinator has ever used storeUri=" + layout.storeUri());
+            throw new UnusableStateException(
+                    "no coordinator has ever used storeUri=" + layout.storeUri());
         }
         return decisionLog.fenceGroup();
     }
@@ -84,9 +84,11 @@ public final class GroupRegistry {
     /** Returns the initial member id of {@code address}, unless it was returned before. */
     Optional<String> claimInitialMemberId(GroupDescriptor group, CoordinatorAddress address)
             throws IOException {
-        String memberId = formatInitialMemberId(group.getAddressesList().indexOf(address.toString()));
+        String memberId =
+                formatInitialMemberId(group.getAddressesList().indexOf(address.toString()));
         boolean isClaimed =
-                store.putIfAbsent(layout.getGroupObjectUri(group.getGroupEpoch(), memberId), claimToken);
+                store.putIfAbsent(
+                        layout.getGroupObjectUri(group.getGroupEpoch(), memberId), claimToken);
         // The token stays the same after an exception, because that PUT may have been applied.
         claimToken = createClaimToken();
         return isClaimed ? Optional.of(memberId) : Optional.empty();
@@ -127,7 +129,8 @@ public final class GroupRegistry {
                                 index ->
                                         createPeer(
                                                 formatInitialMemberId(index),
-                                                CoordinatorAddress.parseAddress(addresses.get(index))))
+                                                CoordinatorAddress.parseAddress(
+                                                        addresses.get(index))))
                         .toList();
         boolean isInitialMember =
                 identity.getMemberId()

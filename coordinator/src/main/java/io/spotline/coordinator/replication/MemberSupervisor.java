@@ -8,7 +8,6 @@ import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -167,7 +166,11 @@ public final class MemberSupervisor {
         try {
             member =
                     new RaftMember(
-                            identity, settings, dataDirectory.getRaftDirectory(), option, roleListener);
+                            identity,
+                            settings,
+                            dataDirectory.getRaftDirectory(),
+                            option,
+                            roleListener);
         } catch (IOException e) {
             throw hasStartedMember
                     ? e
@@ -203,7 +206,9 @@ public final class MemberSupervisor {
             return;
         }
         if (!current.isRunning()) {
-            LOG.warn("the Raft server of member {} has stopped; restarting it", current.getMemberId());
+            LOG.warn(
+                    "the Raft server of member {} has stopped; restarting it",
+                    current.getMemberId());
             stopMember();
         } else if (!isGroupVerified || isFenceSuspected || current.findLeaderAddress().isEmpty()) {
             checkGroup(current.getGroup());

@@ -184,7 +184,8 @@ public final class RaftMember implements AutoCloseable {
                 RaftPeerId followerId = RaftPeerId.valueOf(follower.getId().getId());
                 RaftPeer voter = division.getRaftConf().getPeer(followerId);
                 status.setCoordinatorId(followerId.toString());
-                if (follower.getLastRpcElapsedTimeMs() < 2 * settings.electionTimeout().toMillis()) {
+                if (follower.getLastRpcElapsedTimeMs()
+                        < 2 * settings.electionTimeout().toMillis()) {
                     status.setRole(voter == null ? "joining" : "follower");
                 }
             }

@@ -24,7 +24,6 @@ import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,28 +54,102 @@ final class ApiRoutes {
     }
 
     private void addJobRoutes() {
-        addJsonRoute("GET /v1/jars/{jar_sha256}", "Succeeds if the store has the jar.", null, Empty.getDescriptor(), this::findJar);
-        addJsonRoute("PUT /v1/jars/{jar_sha256}", "Stores a job jar under its SHA-256.", new BodyType("application/java-archive", null), Empty.getDescriptor(), this::storeJar);
-        addJsonRoute("POST /v1/jobs", "Submits a job. A repeated idempotency_key returns the same job.", describeJson(SubmitRequest.getDescriptor()), JobReport.getDescriptor(),
-                request -> getLeader().submitJob(request.parseBody(SubmitRequest.newBuilder()).build()));
-        addJsonRoute("GET /v1/jobs", "Lists the retained jobs, oldest first.", null, JobList.getDescriptor(), _ -> getLeader().listJobs());
-        addJsonRoute("GET /v1/jobs/{job_id}?" + ApiRequest.WAIT_PARAMETER, "Returns a job's report, when the job ends or after wait_seconds.", null, JobReport.getDescriptor(),
+        addJsonRoute(
+                "GET /v1/jars/{jar_sha256}",
+                "Succeeds if the store has the jar.",
+                null,
+                Empty.getDescriptor(),
+                this::findJar);
+        addJsonRoute(
+                "PUT /v1/jars/{jar_sha256}",
+                "Stores a job jar under its SHA-256.",
+                new BodyType("application/java-archive", null),
+                Empty.getDescriptor(),
+                this::storeJar);
+        addJsonRoute(
+                "POST /v1/jobs",
+                "Submits a job. A repeated idempotency_key returns the same job.",
+                describeJson(SubmitRequest.getDescriptor()),
+                JobReport.getDescriptor(),
+                request ->
+                        getLeader()
+                                .submitJob(request.parseBody(SubmitRequest.newBuilder()).build()));
+        addJsonRoute(
+                "GET /v1/jobs",
+                "Lists the retained jobs, oldest first.",
+                null,
+                JobList.getDescriptor(),
+                _ -> getLeader().listJobs());
+        addJsonRoute(
+                "GET /v1/jobs/{job_id}?" + ApiRequest.WAIT_PARAMETER,
+                "Returns a job's report, when the job ends or after wait_seconds.",
+                null,
+                JobReport.getDescriptor(),
                 request -> getLeader().getJob(request.getJobId(), request.getWaitTime()));
-        addJsonRoute("POST /v1/jobs/{job_id}/cancel", "Cancels a job whose commit has not been decided.", null, JobReport.getDescriptor(),
+        addJsonRoute(
+                "POST /v1/jobs/{job_id}/cancel",
+                "Cancels a job whose commit has not been decided.",
+                null,
+                JobReport.getDescriptor(),
                 request -> getLeader().cancelJob(request.getJobId()));
-        addJsonRoute("GET /v1/jobs/{job_id}/logs", "Returns a job's log.", null, JobLog.getDescriptor(),
+        addJsonRoute(
+                "GET /v1/jobs/{job_id}/logs",
+                "Returns a job's log.",
+                null,
+                JobLog.getDescriptor(),
                 request -> getLeader().getJobLog(request.getJobId()));
     }
 
     private void addClusterRoutes() {
         Descriptor statistics = RevocationStatistics.getDescriptor();
-        addJsonRoute("GET /v1/cluster", "Returns the coordinators, the workers and the state of the store.", null, ClusterStatus.getDescriptor(), _ -> getLeader().getClusterStatus());
-        addJsonRoute("PUT /v1/prices/{pool}", "Sets a pool's price as a share of the on-demand price.", describeJson(PriceChanged.getDescriptor()), PriceChanged.getDescriptor(), this::setPrice);
-        addJsonRoute("GET /v1/statistics", "Returns the revocation statistics.", null, statistics, _ -> getLeader().getStatistics());
-        addJsonRoute("PUT /v1/statistics", "Replaces the revocation statistics.", describeJson(statistics), statistics, this::setStatistics);
-        addJsonRoute("GET /health", "Returns this coordinator's role.", null, CoordinatorStatus.getDescriptor(), _ -> coordinator.getStatus());
-        routes.add(new Route("GET", "/metrics", "", "Returns Prometheus metrics.", null, new BodyType(PrometheusMetrics.MEDIA_TYPE, null), _ -> PrometheusMetrics.encodeMetrics(coordinator)));
-        routes.add(new Route("GET", "/v1/openapi.json", "", "Returns this description.", null, new BodyType(Route.JSON_MEDIA_TYPE, null), _ -> OpenApiDocument.formatDocument(routes).getBytes(UTF_8)));
+        addJsonRoute(
+                "GET /v1/cluster",
+                "Returns the coordinators, the workers and the state of the store.",
+                null,
+                ClusterStatus.getDescriptor(),
+                _ -> getLeader().getClusterStatus());
+        addJsonRoute(
+                "PUT /v1/prices/{pool}",
+                "Sets a pool's price as a share of the on-demand price.",
+                describeJson(PriceChanged.getDescriptor()),
+                PriceChanged.getDescriptor(),
+                this::setPrice);
+        addJsonRoute(
+                "GET /v1/statistics",
+                "Returns the revocation statistics.",
+                null,
+                statistics,
+                _ -> getLeader().getStatistics());
+        addJsonRoute(
+                "PUT /v1/statistics",
+                "Replaces the revocation statistics.",
+                describeJson(statistics),
+                statistics,
+                this::setStatistics);
+        addJsonRoute(
+                "GET /health",
+                "Returns this coordinator's role.",
+                null,
+                CoordinatorStatus.getDescriptor(),
+                _ -> coordinator.getStatus());
+        routes.add(
+                new Route(
+                        "GET",
+                        "/metrics",
+                        "",
+                        "Returns Prometheus metrics.",
+                        null,
+                        new BodyType(PrometheusMetrics.MEDIA_TYPE, null),
+                        _ -> PrometheusMetrics.encodeMetrics(coordinator)));
+        routes.add(
+                new Route(
+                        "GET",
+                        "/v1/openapi.json",
+                        "",
+                        "Returns this description.",
+                        null,
+                        new BodyType(Route.JSON_MEDIA_TYPE, null),
+                        _ -> OpenApiDocument.formatDocument(routes).getBytes(UTF_8)));
     }
 
     /** {@code operation} is the method, a space, the path and optionally {@code ?parameter}. */
@@ -119,7 +192,8 @@ final class ApiRoutes {
 
     private Message storeJar(ApiRequest request) throws IOException {
         getLeader();
-        jars.storeJar(request.getPathParameter("jar_sha256"), request.openBody(SizeLimits.MAX_JAR_BYTES));
+        jars.storeJar(
+                request.getPathParameter("jar_sha256"), request.openBody(SizeLimits.MAX_JAR_BYTES));
         return Empty.getDefaultInstance();
     }
 
@@ -136,7 +210,8 @@ final class ApiRoutes {
     }
 
     private Message setStatistics(ApiRequest request) throws IOException, InterruptedException {
-        RevocationStatistics statistics = request.parseBody(RevocationStatistics.newBuilder()).build();
+        RevocationStatistics statistics =
+                request.parseBody(RevocationStatistics.newBuilder()).build();
         checkNumbers(statistics);
         for (Message pool : statistics.getPoolsList()) {
             checkNumbers(pool);
@@ -147,7 +222,8 @@ final class ApiRoutes {
 
     private static void checkNumbers(Message message) throws RequestRefusedException {
         for (var field : message.getAllFields().entrySet()) {
-            if (field.getValue() instanceof Double value && !(value >= 0 && Double.isFinite(value))) {
+            if (field.getValue() instanceof Double value
+                    && !(value >= 0 && Double.isFinite(value))) {
                 throw ErrorCode.INVALID_REQUEST.createException(
                         field.getKey().getName() + "=" + value + " must be finite and at least 0");
             }

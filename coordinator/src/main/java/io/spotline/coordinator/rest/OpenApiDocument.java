@@ -27,7 +27,9 @@ final class OpenApiDocument {
         Map<String, Map<String, Object>> paths = new LinkedHashMap<>();
         for (Route route : routes) {
             paths.computeIfAbsent(route.path(), _ -> new LinkedHashMap<>())
-                    .put(route.method().toLowerCase(Locale.ROOT), document.describeOperation(route));
+                    .put(
+                            route.method().toLowerCase(Locale.ROOT),
+                            document.describeOperation(route));
         }
         Object securitySchemes = Map.of("token", createObject("type", "http", "scheme", "bearer"));
         Object root =
@@ -36,18 +38,30 @@ final class OpenApiDocument {
                         "info", createObject("title", "Spotline", "version", "1"),
                         "security", List.of(Map.of("token", List.of())),
                         "paths", paths,
-                        "components", createObject("securitySchemes", securitySchemes, "schemas", document.schemasByName));
-        return new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(root) + "\n";
+                        "components",
+                                createObject(
+                                        "securitySchemes",
+                                        securitySchemes,
+                                        "schemas",
+                                        document.schemasByName));
+        return new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create().toJson(root)
+                + "\n";
     }
 
     private Map<String, Object> describeOperation(Route route) {
         List<Object> parameters = new ArrayList<>();
-        PATH_PARAMETER.matcher(route.path()).results()
-                .forEach(match -> parameters.add(describeParameter(match.group(1), "path", "string")));
+        PATH_PARAMETER
+                .matcher(route.path())
+                .results()
+                .forEach(
+                        match ->
+                                parameters.add(
+                                        describeParameter(match.group(1), "path", "string")));
         if (!route.query().isEmpty()) {
             parameters.add(describeParameter(route.query(), "query", "number"));
         }
-        Map<String, Object> operation = createObject("summary", route.summary(), "parameters", parameters);
+        Map<String, Object> operation =
+                createObject("summary", route.summary(), "parameters", parameters);
         if (!route.requiresToken()) {
             operation.put("security", List.of());
         }
@@ -58,24 +72,39 @@ final class OpenApiDocument {
                 "responses",
                 createObject(
                         "200", describeBody("Success.", route.responseType()),
-                        "default", describeBody("An error.", BodyType.describeJson(ApiError.getDescriptor()))));
+                        "default",
+                                describeBody(
+                                        "An error.",
+                                        BodyType.describeJson(ApiError.getDescriptor()))));
         return operation;
     }
 
     private static Object describeParameter(String name, String location, String type) {
-        return createObject("name", name, "in", location, "required", location.equals("path"), "schema", Map.of("type", type));
+        return createObject(
+                "name",
+                name,
+                "in",
+                location,
+                "required",
+                location.equals("path"),
+                "schema",
+                Map.of("type", type));
     }
 
     private Object describeBody(String description, BodyType type) {
-        Object content = type.schema() == null ? Map.of() : Map.of("schema", referToMessage(type.schema()));
-        return createObject("description", description, "content", Map.of(type.mediaType(), content));
+        Object content =
+                type.schema() == null ? Map.of() : Map.of("schema", referToMessage(type.schema()));
+        return createObject(
+                "description", description, "content", Map.of(type.mediaType(), content));
     }
 
     private Object referToMessage(Descriptor message) {
         if (!schemasByName.containsKey(message.getName())) {
             Map<String, Object> properties = new LinkedHashMap<>();
-            schemasByName.put(message.getName(), createObject("type", "object", "properties", properties));
-            message.getFields().forEach(field -> properties.put(field.getName(), describeField(field)));
+            schemasByName.put(
+                    message.getName(), createObject("type", "object", "properties", properties));
+            message.getFields()
+                    .forEach(field -> properties.put(field.getName(), describeField(field)));
         }
         return Map.of("$ref", "#/components/schemas/" + message.getName());
     }
@@ -85,7 +114,9 @@ final class OpenApiDocument {
             FieldDescriptor value = field.getMessageType().findFieldByName("value");
             return createObject("type", "object", "additionalProperties", describeValue(value));
         }
-        return field.isRepeated() ? createObject("type", "array", "items", describeValue(field)) : describeValue(field);
+        return field.isRepeated()
+                ? createObject("type", "array", "items", describeValue(field))
+                : describeValue(field);
     }
 
     private Object describeValue(FieldDescriptor field) {
@@ -95,7 +126,14 @@ final class OpenApiDocument {
             case FLOAT, DOUBLE -> Map.of("type", "number");
             case BOOLEAN -> Map.of("type", "boolean");
             case STRING, BYTE_STRING -> Map.of("type", "string");
-            case ENUM -> createObject("type", "string", "enum", field.getEnumType().getValues().stream().map(EnumValueDescriptor::getName).toList());
+            case ENUM ->
+                    createObject(
+                            "type",
+                            "string",
+                            "enum",
+                            field.getEnumType().getValues().stream()
+                                    .map(EnumValueDescriptor::getName)
+                                    .toList());
             case MESSAGE -> referToMessage(field.getMessageType());
         };
     }

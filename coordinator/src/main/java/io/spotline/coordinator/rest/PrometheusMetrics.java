@@ -30,10 +30,14 @@ final class PrometheusMetrics {
 
     private PrometheusMetrics() {}
 
-    static byte[] encodeMetrics(CoordinatorView coordinator) throws IOException, InterruptedException {
+    static byte[] encodeMetrics(CoordinatorView coordinator)
+            throws IOException, InterruptedException {
         PrometheusMetrics metrics = new PrometheusMetrics();
         Optional<LeaderService> leader = coordinator.findLeaderService();
-        metrics.addGauge("leader", "1 if this coordinator leads.", Map.of(Labels.EMPTY, leader.isPresent() ? 1.0 : 0.0));
+        metrics.addGauge(
+                "leader",
+                "1 if this coordinator leads.",
+                Map.of(Labels.EMPTY, leader.isPresent() ? 1.0 : 0.0));
         if (leader.isPresent()) {
             metrics.addClusterGauges(leader.get().getClusterStatus());
             metrics.addJobGauges(leader.get().listJobs().getJobsList());
@@ -44,32 +48,80 @@ final class PrometheusMetrics {
     }
 
     private void addClusterGauges(ClusterStatus cluster) {
-        addGauge("store_reachable", "1 if the leader reaches the object store.", Map.of(Labels.EMPTY, cluster.getStoreReachable() ? 1.0 : 0.0));
-        addGauge("coordinators", "Coordinators by role.", sumByLabel(cluster.getCoordinatorsList(), "role", CoordinatorStatus::getRole, _ -> 1));
+        addGauge(
+                "store_reachable",
+                "1 if the leader reaches the object store.",
+                Map.of(Labels.EMPTY, cluster.getStoreReachable() ? 1.0 : 0.0));
+        addGauge(
+                "coordinators",
+                "Coordinators by role.",
+                sumByLabel(
+                        cluster.getCoordinatorsList(), "role", CoordinatorStatus::getRole, _ -> 1));
         List<WorkerStatus> workers = cluster.getWorkersList();
         addPoolGauge("workers", "Registered workers.", workers, _ -> 1);
-        addPoolGauge("draining_workers", "Workers with a revocation notice.", workers, worker -> worker.getDraining() ? 1 : 0);
+        addPoolGauge(
+                "draining_workers",
+                "Workers with a revocation notice.",
+                workers,
+                worker -> worker.getDraining() ? 1 : 0);
         addPoolGauge("slots", "Task slots.", workers, WorkerStatus::getSlotCount);
         addPoolGauge("running_tasks", "Running tasks.", workers, WorkerStatus::getRunningTaskCount);
-        addPoolGauge("stored_bytes", "Partition bytes on workers' disks.", workers, WorkerStatus::getStoredBytes);
+        addPoolGauge(
+                "stored_bytes",
+                "Partition bytes on workers' disks.",
+                workers,
+                WorkerStatus::getStoredBytes);
     }
 
     private void addJobGauges(List<JobReport> jobs) {
-        addGauge("jobs", "Retained jobs by state.", sumByLabel(jobs, "state", JobReport::getState, _ -> 1));
-        List<JobReport> unfinished = jobs.stream().filter(job -> !JobStates.isTerminal(job.getState())).toList();
-        addJobGauge("wall_seconds", "Time since the submission.", unfinished, JobReport::getWallSeconds);
-        addJobGauge("compute_seconds", "Slot time of all attempts.", unfinished, JobReport::getComputeSeconds);
-        addJobGauge("recomputed_seconds", "Slot time that was lost or repeated.", unfinished, JobReport::getRecomputedSeconds);
-        addJobGauge("billed_worker_seconds", "Billed worker time.", unfinished, JobReport::getBilledWorkerSeconds);
-        addJobGauge("revocations", "Workers lost during the job.", unfinished, JobReport::getRevocationCount);
-        addJobGauge("saved_checkpoints", "Saved checkpoints.", unfinished, JobReport::getSavedCheckpointCount);
+        addGauge(
+                "jobs",
+                "Retained jobs by state.",
+                sumByLabel(jobs, "state", JobReport::getState, _ -> 1));
+        List<JobReport> unfinished =
+                jobs.stream().filter(job -> !JobStates.isTerminal(job.getState())).toList();
+        addJobGauge(
+                "wall_seconds",
+                "Time since the submission.",
+                unfinished,
+                JobReport::getWallSeconds);
+        addJobGauge(
+                "compute_seconds",
+                "Slot time of all attempts.",
+                unfinished,
+                JobReport::getComputeSeconds);
+        addJobGauge(
+                "recomputed_seconds",
+                "Slot time that was lost or repeated.",
+                unfinished,
+                JobReport::getRecomputedSeconds);
+        addJobGauge(
+                "billed_worker_seconds",
+                "Billed worker time.",
+                unfinished,
+                JobReport::getBilledWorkerSeconds);
+        addJobGauge(
+                "revocations",
+                "Workers lost during the job.",
+                unfinished,
+                JobReport::getRevocationCount);
+        addJobGauge(
+                "saved_checkpoints",
+                "Saved checkpoints.",
+                unfinished,
+                JobReport::getSavedCheckpointCount);
     }
 
-    private void addPoolGauge(String name, String help, List<WorkerStatus> workers, ToDoubleFunction<WorkerStatus> value) {
+    private void addPoolGauge(
+            String name,
+            String help,
+            List<WorkerStatus> workers,
+            ToDoubleFunction<WorkerStatus> value) {
         addGauge(name, help, sumByLabel(workers, "pool", WorkerStatus::getPool, value));
     }
 
-    private void addJobGauge(String name, String help, List<JobReport> jobs, ToDoubleFunction<JobReport> value) {
+    private void addJobGauge(
+            String name, String help, List<JobReport> jobs, ToDoubleFunction<JobReport> value) {
         addGauge("job_" + name, help, sumByLabel(jobs, "job_id", JobReport::getJobId, value));
     }
 
@@ -86,7 +138,11 @@ final class PrometheusMetrics {
         GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("spotline_" + name).help(help);
         values.forEach(
                 (labels, value) ->
-                        gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+                        gauge.dataPoint(
+                                GaugeDataPointSnapshot.builder()
+                                        .labels(labels)
+                                        .value(value)
+                                        .build()));
         gauges.add(gauge.build());
     }
 }

@@ -74,7 +74,11 @@ public final class RestServer implements AutoCloseable {
             try {
                 route = selectRoute(exchange);
                 String rawPath = exchange.getRequestURI().getRawPath();
-                body = route.handler().handleRequest(new ApiRequest(exchange, route.matchPath(rawPath).orElseThrow()));
+                body =
+                        route.handler()
+                                .handleRequest(
+                                        new ApiRequest(
+                                                exchange, route.matchPath(rawPath).orElseThrow()));
             } catch (IOException | InterruptedException | RuntimeException e) {
                 sendError(exchange, e);
                 return;
@@ -105,7 +109,8 @@ public final class RestServer implements AutoCloseable {
     }
 
     private void checkToken(HttpExchange exchange) throws RequestRefusedException {
-        String header = Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        String header =
+                Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
         if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 || !credentials.matchesApiToken(header.substring(BEARER_PREFIX.length()))) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
@@ -121,15 +126,25 @@ public final class RestServer implements AutoCloseable {
                         .setCode(code.getName())
                         .setMessage(Objects.toString(exception.getMessage(), code.getName()));
         if (code == ErrorCode.NOT_LEADER) {
-            coordinator.findOtherLeader().ifPresent(leader -> error.setLeaderApiAddress(leader.toString()));
+            coordinator
+                    .findOtherLeader()
+                    .ifPresent(leader -> error.setLeaderApiAddress(leader.toString()));
         } else if (code == ErrorCode.INTERNAL_ERROR) {
-            LOG.error("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), exception);
+            LOG.error(
+                    "{} {} failed",
+                    exchange.getRequestMethod(),
+                    exchange.getRequestURI(),
+                    exception);
             error.setMessage(exception.toString());
         }
         if (code != ErrorCode.UNAUTHORIZED && code != ErrorCode.LIMIT_EXCEEDED) {
             discardBody(exchange.getRequestBody());
         }
-        sendReply(exchange, code.getHttpStatus(), Route.JSON_MEDIA_TYPE, ApiRoutes.encodeJson(error.build()));
+        sendReply(
+                exchange,
+                code.getHttpStatus(),
+                Route.JSON_MEDIA_TYPE,
+                ApiRoutes.encodeJson(error.build()));
     }
 
     /** A client that is still sending would otherwise see a connection reset, not the reply. */

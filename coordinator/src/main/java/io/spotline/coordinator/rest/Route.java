@@ -1,6 +1,5 @@
 package io.spotline.coordinator.rest;
 
-import com.google.protobuf.Message;
 import com.google.protobuf.Descriptors.Descriptor;
 import java.io.IOException;
 import java.util.HashMap;

@@ -23,7 +23,8 @@ final class GraphValidator {
     }
 
     static void validateGraph(StageGraph graph) throws RequestRefusedException {
-        SizeLimits.checkLimit("the stage count", graph.getStagesCount(), SizeLimits.MAX_STAGE_COUNT);
+        SizeLimits.checkLimit(
+                "the stage count", graph.getStagesCount(), SizeLimits.MAX_STAGE_COUNT);
         if (graph.getStagesCount() == 0) {
             throw ErrorCode.INVALID_GRAPH.createException("the graph has no stage");
         }

@@ -50,7 +50,8 @@ public final class JarRepository {
         Path file = Files.createTempFile(temporaryDirectory, "upload", ".jar");
         try {
             MessageDigest digest = createDigest();
-            try (OutputStream output = new DigestOutputStream(Files.newOutputStream(file), digest)) {
+            try (OutputStream output =
+                    new DigestOutputStream(Files.newOutputStream(file), digest)) {
                 content.transferTo(output);
             }
             String actualSha256 = HexFormat.of().formatHex(digest.digest());
@@ -90,7 +91,8 @@ public final class JarRepository {
 
     private Set<String> indexJar(String sha256, Path file) throws IOException {
         try (ZipFile jar = new ZipFile(file.toFile())) {
-            Set<String> entryNames = jar.stream().map(ZipEntry::getName).collect(Collectors.toSet());
+            Set<String> entryNames =
+                    jar.stream().map(ZipEntry::getName).collect(Collectors.toSet());
             cacheEntryNames(sha256, entryNames);
             return entryNames;
         } catch (ZipException e) {

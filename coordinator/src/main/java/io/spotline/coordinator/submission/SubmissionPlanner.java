@@ -49,14 +49,19 @@ public final class SubmissionPlanner {
         }
         if (request.getOptions().getMinWorkerCount() < 0) {
             throw ErrorCode.INVALID_REQUEST.createException(
-                    "min_worker_count=" + request.getOptions().getMinWorkerCount() + " is negative");
+                    "min_worker_count="
+                            + request.getOptions().getMinWorkerCount()
+                            + " is negative");
         }
         GraphValidator.validateGraph(request.getGraph());
         return JobSubmitted.newBuilder()
                 .setDefinition(
                         JobDefinition.newBuilder()
                                 .setJobId(jobId)
-                                .setName(request.getName().isEmpty() ? request.getClassName() : request.getName())
+                                .setName(
+                                        request.getName().isEmpty()
+                                                ? request.getClassName()
+                                                : request.getName())
                                 .setJarUri(layout.getJarUri(request.getJarSha256()))
                                 .setJarSha256(request.getJarSha256())
                                 .setClassName(request.getClassName())
@@ -78,13 +83,15 @@ public final class SubmissionPlanner {
                 normalized = outputUri.replaceFirst("/+$", "");
                 String key = StorageUris.getKey(normalized);
                 if (!key.isEmpty() && !StorageUris.isContainedPath(key)) {
-                    throw new IllegalArgumentException(outputUri + " has an empty, . or .. segment");
+                    throw new IllegalArgumentException(
+                            outputUri + " has an empty, . or .. segment");
                 }
             } else {
                 normalized = StorageUris.formatFileUri(StorageUris.getPath(outputUri));
             }
         } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID_REQUEST.createException("invalid output_uri: " + e.getMessage());
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "invalid output_uri: " + e.getMessage());
         }
         if (layout.overlapsUri(normalized)) {
             throw ErrorCode.INVALID_REQUEST.createException(
@@ -118,7 +125,8 @@ public final class SubmissionPlanner {
                 objectsByGlob.put(source.getGlob(), objects);
             }
             fileCount += objects.size();
-            SizeLimits.checkLimit("the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
+            SizeLimits.checkLimit(
+                    "the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
             Source pinned =
                     source.toBuilder()
                             .clearTasks()
@@ -138,7 +146,8 @@ public final class SubmissionPlanner {
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID_REQUEST.createException("input " + glob + ": " + e.getMessage());
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "input " + glob + ": " + e.getMessage());
         }
         if (objects.isEmpty()) {
             throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
@@ -155,7 +164,8 @@ public final class SubmissionPlanner {
     }
 
     private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {
-        ObjectInfo object = new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
+        ObjectInfo object =
+                new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
         try (InputStream input = store.openRange(object, 0, byteCount)) {
             return input.readAllBytes();
         }
