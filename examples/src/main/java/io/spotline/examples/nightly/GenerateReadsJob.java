@@ -4,6 +4,8 @@ import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
+import io.spotline.api.OutputOptions.Compression;
 import io.spotline.api.Pipeline;
 import io.spotline.examples.Arguments;
 import io.spotline.examples.nightly.SequencingRun.Chunk;
@@ -11,9 +13,10 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Generates the input of the nightly pipeline on a cluster, from the arguments {@code pairs} and
- * {@code seed} (default 1). {@link NightlyPipeline} reads the output with {@code layout=parts}, and
- * computes the same result as for the files of {@link GenerateReads}.
+ * Generates the input of the nightly pipeline on a cluster, from the arguments {@code pairs},
+ * {@code seed} (default 1) and {@code format} (gzip, the default, zstd or plain). {@link
+ * NightlyPipeline} reads the output with {@code layout=parts}, and computes the same result as for
+ * the files of {@link GenerateReads}.
  *
  * <p>Mates are interleaved, and a title ends with the sample number instead of the barcode. Each
  * worker holds the reference in its heap: 1.25 bytes per pair, at most 1 GB.
@@ -23,6 +26,10 @@ public final class GenerateReadsJob implements Job {
     public void define(Pipeline pipeline) {
         long pairCount = Arguments.parseLong("pairs", pipeline.getArgument("pairs"));
         long seed = Arguments.parseLong("seed", pipeline.getArgument("seed", "1"));
+        OutputOptions readsOptions =
+                OutputOptions.DEFAULT
+                        .withExtension(".fastq")
+                        .withCompression(parseFormat(pipeline.getArgument("format", "gzip")));
         SequencingRun run = SequencingRun.planRun(seed, pairCount);
         LazyGenome genome = new LazyGenome(seed, pairCount);
 
@@ -37,7 +44,7 @@ public final class GenerateReadsJob implements Job {
                             new ReadSimulator(seed, genome.getGenome())
                                     .emitReads(chunk, sampleNumber, lines, lines);
                         })
-                .writeText("reads", line -> line);
+                .writeText("reads", line -> line, readsOptions);
         generateLines(
                         pipeline,
                         SyntheticGenome.CONTIG_COUNT,
@@ -54,6 +61,17 @@ public final class GenerateReadsJob implements Job {
                         (_, lines) ->
                                 run.samples().forEach(sample -> lines.emit(sample.formatLine())))
                 .writeText("samples", line -> line);
+    }
+
+    private static Compression parseFormat(String format) {
+        return switch (format) {
+            case "gzip" -> Compression.GZIP;
+            case "zstd" -> Compression.ZSTD;
+            case "plain" -> Compression.NONE;
+            default ->
+                    throw new IllegalArgumentException(
+                            "format must be gzip, zstd or plain: " + format);
+        };
     }
 
     private static Dataset<String> generateLines(

@@ -1,0 +1,182 @@
+"""Runs jobs on Spotline through its command line."""
+
+import hashlib
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import EXAMPLES_JAR, SPOTLINE, Benchmark, Conditions, Digests, Fleet, Run
+from store_log import analyze_store_log
+
+NIGHTLY_CLASS = "nightly.NightlyPipeline"
+
+
+def run_command(log_directory: Path, *arguments: object, check: bool = False) -> str:
+    """Return standard output. Standard error is appended to client.log."""
+    with (log_directory / "client.log").open("a") as log:
+        command = [str(argument) for argument in (SPOTLINE, *arguments)]
+        return subprocess.run(
+            command, stdout=subprocess.PIPE, stderr=log, text=True, check=check
+        ).stdout
+
+
+def format_fleet_options(fleet: Fleet) -> list[str]:
+    return [
+        f"--workers={fleet.worker_count}",
+        f"--cores={fleet.core_count}",
+        f"--worker-memory={fleet.heap_mb}m",
+    ]
+
+
+def digest_outputs(output_directory: Path) -> Digests:
+    digests = {}
+    for directory in filter(Path.is_dir, output_directory.iterdir()):
+        digest = hashlib.sha256()
+        for part in sorted(directory.glob("part-*")):
+            digest.update(part.read_bytes())
+        digests[directory.name] = digest.hexdigest()
+    return digests
+
+
+def create_run(report_path: Path, output_directory: Path) -> Run:
+    """Keep the report's totals; its stages, decisions and timeline stay in report_path."""
+    if not report_path.exists() or report_path.stat().st_size == 0:
+        raise RuntimeError(
+            f"spotline wrote no report; see {report_path.parent / 'client.log'}"
+        )
+    report: dict[str, Any] = json.loads(report_path.read_text())
+    states = {"completed": "completed", "failed": "failed", "cancelled": "failed"}
+    state = states.get(report["state"], "timeout")
+    details = {
+        name: value for name, value in report.items() if not isinstance(value, list)
+    }
+    digests = digest_outputs(output_directory) if state == "completed" else {}
+    return Run(
+        state, report["wall_seconds"], digests, details | {"report": report_path}
+    )
+
+
+@dataclass
+class SpotlineCluster:
+    """A running cluster whose jobs read and write local directories."""
+
+    data_directory: Path
+    log_directory: Path
+    timeout_seconds: float
+    job_count: int = 0
+
+    def get_cluster_option(self) -> str:
+        return f"--cluster={self.data_directory / 'cluster'}"
+
+    def run_job(
+        self, class_name: str, input_directory: Path, row_count: int = 0
+    ) -> Run:
+        self.job_count += 1
+        output_directory = self.data_directory / f"output-{self.job_count}"
+        report_path = self.log_directory / f"report-{self.job_count}.json"
+        arguments = [self.get_cluster_option(), "--wait", "--json", "--quiet"]
+        arguments += [f"--input={input_directory}", f"--output={output_directory}"]
+        arguments += [
+            f"--arg=rows={row_count}",
+            f"--timeout={self.timeout_seconds:.0f}s",
+        ]
+        job = [EXAMPLES_JAR, f"io.spotline.examples.{class_name}"]
+        report_path.write_text(
+            run_command(self.log_directory, "submit", *job, *arguments)
+        )
+        run = create_run(report_path, output_directory)
+        if run.state == "timeout":
+            run_command(
+                self.log_directory,
+                "cancel",
+                self.get_cluster_option(),
+                run.details["job_id"],
+            )
+        shutil.rmtree(output_directory, ignore_errors=True)
+        return run
+
+
+@contextmanager
+def start_spotline(benchmark: Benchmark, fleet: Fleet) -> Iterator[SpotlineCluster]:
+    log_directory = benchmark.create_log_directory("spotline")
+    with benchmark.create_data_directory() as data_directory:
+        cluster = SpotlineCluster(
+            data_directory, log_directory, benchmark.options.timeout_seconds
+        )
+        option = cluster.get_cluster_option()
+        try:
+            run_command(
+                log_directory,
+                "cluster",
+                "up",
+                option,
+                *format_fleet_options(fleet),
+                check=True,
+            )
+            yield cluster
+        finally:
+            run_command(log_directory, "cluster", "down", option)
+            for log in (data_directory / "cluster" / "logs").glob("*"):
+                shutil.copy(log, log_directory)
+
+
+def run_spotline_nightly(
+    benchmark: Benchmark,
+    fleet: Fleet,
+    input_directory: Path,
+    conditions: Conditions,
+    *options: str,
+) -> Run:
+    """Run on a new cluster with all data in its store. options are those of `spotline demo`."""
+    log_directory = benchmark.create_log_directory("spotline")
+    report_path = log_directory / "report.json"
+    cap = conditions.store_megabytes_per_second
+    with benchmark.create_data_directory() as data_directory:
+        output_directory = data_directory / "output"
+        arguments = [*format_fleet_options(fleet), "--quiet", f"--report={report_path}"]
+        arguments += [f"--input={input_directory}", f"--output={output_directory}"]
+        arguments += [
+            f"--work-directory={data_directory}",
+            f"--keep-logs={log_directory}",
+        ]
+        arguments += [
+            f"--trace={conditions.trace or 'none'}",
+            f"--time-scale={conditions.time_scale}",
+        ]
+        arguments += [f"--timeout={benchmark.options.timeout_seconds}s"]
+        arguments += [] if cap is None else [f"--store-bandwidth={cap}"]
+        run_command(log_directory, "demo", *arguments, *options)
+        run = create_run(report_path, output_directory)
+    if cap is not None:
+        run.details["store"] = analyze_store_log(
+            log_directory / "store-requests.log", cap * 1e6, run.details
+        )
+    return run
+
+
+def measure_failure_free_runs(
+    benchmark: Benchmark,
+    fleet: Fleet,
+    input_directory: Path,
+    conditions: Conditions,
+    case: str,
+) -> Run:
+    """Return the fastest of the runs without a trace, copies or checkpoints."""
+    runs = []
+    for _ in range(benchmark.options.rounds):
+        run = run_spotline_nightly(
+            benchmark, fleet, input_directory, conditions, "--policy=lineage"
+        )
+        runs.append(
+            benchmark.record_run(run, input_directory, case=case, engine="spotline")
+        )
+        if not run.is_completed():
+            raise RuntimeError(
+                f"a failure-free run ended as {run.state}: {run.details['report']}"
+            )
+    return min(runs, key=lambda run: run.wall_seconds)
