@@ -1,6 +1,8 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.demo.DemoCommand;
+import io.spotline.cli.simulate.SimulateCommand;
+import io.spotline.cli.simulate.SimulateSweepCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
@@ -33,6 +35,8 @@ import picocli.CommandLine.ScopeType;
             StoreCommand.class,
             ChaosCommand.class,
             TraceCommand.class,
+            SimulateCommand.class,
+            SimulateSweepCommand.class,
             TrainCommand.class
         })
 public final class SpotlineCommand {

@@ -41,6 +41,10 @@ public final class ExperimentFiles {
             description = "Writes the revocation statistics after the job.")
     private @Nullable Path savedHistoryPath;
 
+    public Optional<String> getTraceName() {
+        return Optional.ofNullable(trace);
+    }
+
     /** Returns empty if {@code --trace} is absent. */
     public Optional<Trace> readTrace() throws IOException {
         if (trace == null) {
@@ -67,13 +71,16 @@ public final class ExperimentFiles {
 
     /** Creates the directories of the files to write, so that a bad path fails before the run. */
     public void prepareOutputs() throws IOException {
-        for (Path path : new @Nullable Path[] {reportPath, savedHistoryPath}) {
-            if (path != null) {
-                if (Files.isDirectory(path)) {
-                    throw new IllegalArgumentException(path + " is a directory; expected a file");
-                }
-                LocalFiles.createDirectories(LocalFiles.getParent(path.toAbsolutePath()));
+        prepareOutput(reportPath);
+        prepareOutput(savedHistoryPath);
+    }
+
+    public static void prepareOutput(@Nullable Path path) throws IOException {
+        if (path != null) {
+            if (Files.isDirectory(path)) {
+                throw new IllegalArgumentException(path + " is a directory; expected a file");
             }
+            LocalFiles.createDirectories(LocalFiles.getParent(path.toAbsolutePath()));
         }
     }
 

@@ -4,7 +4,8 @@ import picocli.CommandLine.Option;
 
 /** Selects whether input reads count against the store's bandwidth cap. */
 public final class StoreProfileOption {
-    enum Profile {
+    /** The values of {@code --store-profile}. */
+    public enum Profile {
         SPLIT,
         SHARED
     }

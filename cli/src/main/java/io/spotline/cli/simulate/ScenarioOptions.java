@@ -1,0 +1,229 @@
+package io.spotline.cli.simulate;
+
+import io.spotline.cli.option.Converters.ByteSize;
+import io.spotline.cli.option.Converters.PositiveCount;
+import io.spotline.cli.option.Converters.PositiveNumber;
+import io.spotline.cli.option.ExperimentFiles;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.testbed.simulation.ControlProfile;
+import io.spotline.testbed.simulation.FleetProfile;
+import io.spotline.testbed.simulation.History;
+import io.spotline.testbed.simulation.JobProfile;
+import io.spotline.testbed.simulation.Scenario;
+import io.spotline.testbed.simulation.StoreProfile;
+import io.spotline.testbed.simulation.TraceSource;
+import io.spotline.testbed.trace.Trace;
+import io.spotline.testbed.trace.TraceGenerator;
+import io.spotline.testbed.trace.TraceProfile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The job, the cluster and the adjustments of traces. The defaults are the full-size night. */
+final class ScenarioOptions {
+    private static final FleetProfile FLEET = FleetProfile.FULL_SIZE;
+    private static final ControlProfile CONTROL = ControlProfile.FULL_SIZE;
+    private static final StoreProfile STORE = StoreProfile.SPLIT;
+    private static final double MIN_QUANTUM_SECONDS = 0.001;
+
+    @Option(
+            names = "--job-report",
+            paramLabel = "FILE",
+            description =
+                    "Simulates the completed job of this JSON report. Default: the full-size night.")
+    private @Nullable Path jobReportPath;
+
+    @Option(
+            names = "--data-scale",
+            paramLabel = "FACTOR",
+            converter = PositiveNumber.class,
+            description = "Multiplies the job's data and compute time. Default: 1.")
+    private double dataScale = 1;
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description = "Default: 800.")
+    private int workerCount = FLEET.workerCount();
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description = "Task slots per worker. Default: 8.")
+    private int slotCount = FLEET.slotCount();
+
+    @Option(
+            names = "--disk-budget",
+            paramLabel = "SIZE",
+            converter = ByteSize.class,
+            description = "Per worker, such as 100g. Default: 600 GB.")
+    private long diskBudgetBytes = (long) FLEET.diskBudgetBytes();
+
+    @Option(
+            names = "--link-bandwidth",
+            paramLabel = "MB_PER_S",
+            converter = PositiveNumber.class,
+            description = "Per worker. Default: 1250.")
+    private double linkMegabytesPerSecond = FLEET.linkBytesPerSecond() / 1e6;
+
+    @Option(
+            names = "--copy-bandwidth",
+            paramLabel = "MB_PER_S",
+            converter = PositiveNumber.class,
+            description = "The limit of peer copies per worker. Default: 500.")
+    private double copyMegabytesPerSecond = FLEET.copyBytesPerSecond() / 1e6;
+
+    @Option(
+            names = "--copy-cpu",
+            paramLabel = "S_PER_GB",
+            converter = PositiveNumber.class,
+            description = "CPU seconds per copied GB. Default: 2.5.")
+    private double copyCpuSecondsPerGigabyte = FLEET.copyCpuSecondsPerByte() * 1e9;
+
+    @Option(
+            names = "--store-bandwidth",
+            paramLabel = "MB_PER_S",
+            converter = PositiveNumber.class,
+            description = "The cap of checkpoint and output traffic. Default: 2000.")
+    private double storeMegabytesPerSecond = STORE.bytesPerSecond() / 1e6;
+
+    @Option(
+            names = "--input-bandwidth",
+            paramLabel = "MB_PER_S",
+            converter = PositiveNumber.class,
+            description =
+                    "The cap of input in the split profile. Default: 10 times --store-bandwidth.")
+    private @Nullable Double inputMegabytesPerSecond;
+
+    @Option(
+            names = "--time-scale",
+            paramLabel = "S",
+            converter = PositiveNumber.class,
+            description =
+                    "Divides the trace's times, the store's latency, the scheduling interval and the time limit of 8 h. Default: 1.")
+    private double timeScale = 1;
+
+    @Option(
+            names = "--detection-delay",
+            paramLabel = "DURATION",
+            description = "The time to detect a worker's loss. Default: 5s.")
+    private Duration detectionDelay = Duration.ofSeconds((long) CONTROL.detectionSeconds());
+
+    @Option(
+            names = "--startup-delay",
+            paramLabel = "DURATION",
+            description =
+                    "The time from a replacement worker's start to its registration. Default: 0s.")
+    private Duration startupDelay = Duration.ZERO;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "DURATION",
+            description =
+                    "The time that each slot of a replacement worker loses to JIT compilation. Default: 0s.")
+    private Duration warmup = Duration.ZERO;
+
+    @Option(
+            names = "--burst-jitter-s",
+            paramLabel = "SECONDS",
+            description =
+                    "Moves each burst of a generated trace by up to this much. Default: 1500.")
+    private int burstJitterSeconds = 1500;
+
+    @Option(names = "--remove-notices", description = "Makes every revocation unannounced.")
+    private boolean removesNotices;
+
+    @Option(
+            names = "--history-nights",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description = "First simulates N earlier nights, from which the policy learns.")
+    private int historyNightCount;
+
+    @Option(
+            names = "--history-trace",
+            paramLabel = "TRACE",
+            description =
+                    "The profile or file of the earlier nights. Default: that of the night itself.")
+    private @Nullable String historyTraceName;
+
+    Scenario createBaseline(boolean isShared) throws IOException {
+        JobProfile job =
+                jobReportPath == null
+                        ? JobProfile.createFullSizeNight(isShared)
+                        : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath));
+        FleetProfile fleet =
+                new FleetProfile(
+                        workerCount,
+                        slotCount,
+                        (double) diskBudgetBytes,
+                        linkMegabytesPerSecond * 1e6,
+                        Math.min(copyMegabytesPerSecond, linkMegabytesPerSecond) * 1e6,
+                        copyCpuSecondsPerGigabyte / 1e9,
+                        toSeconds(startupDelay),
+                        toSeconds(warmup));
+        double inputBytesPerSecond =
+                1e6
+                        * Objects.requireNonNullElse(
+                                inputMegabytesPerSecond, 10 * storeMegabytesPerSecond);
+        StoreProfile store =
+                new StoreProfile(
+                        storeMegabytesPerSecond * 1e6,
+                        isShared ? 0 : inputBytesPerSecond,
+                        STORE.latencySeconds() / timeScale);
+        ControlProfile control =
+                new ControlProfile(
+                        Math.max(
+                                MIN_QUANTUM_SECONDS,
+                                CONTROL.quantumSeconds() / Math.max(1, timeScale)),
+                        CONTROL.messageSeconds(),
+                        toSeconds(detectionDelay),
+                        CONTROL.commitSeconds(),
+                        CONTROL.decisionLogSeconds() / timeScale,
+                        CONTROL.electionSeconds(),
+                        CONTROL.registrationGraceSeconds());
+        return Scenario.createBaseline(
+                job.scaleData(dataScale),
+                fleet,
+                store,
+                control,
+                Scenario.FULL_SIZE_TIME_LIMIT_SECONDS / timeScale);
+    }
+
+    /** {@code name} is {@code none}, the name of a trace profile, or a file. */
+    TraceSource createTraceSource(String name) throws IOException {
+        for (TraceProfile profile : TraceProfile.values()) {
+            if (profile.getName().equals(name)) {
+                return new TraceSource(
+                        name,
+                        seed ->
+                                adjustTrace(
+                                        TraceGenerator.generateTrace(
+                                                profile, seed, burstJitterSeconds)));
+            }
+        }
+        Trace trace =
+                name.equals("none") ? Trace.EMPTY : adjustTrace(Trace.readTrace(Path.of(name)));
+        return new TraceSource(name, _ -> trace);
+    }
+
+    History createHistory(RevocationStatistics initialStatistics) throws IOException {
+        return new History(
+                initialStatistics,
+                historyNightCount,
+                historyTraceName == null ? null : createTraceSource(historyTraceName));
+    }
+
+    private Trace adjustTrace(Trace trace) {
+        return (removesNotices ? trace.removeNotices() : trace).scaleTime(timeScale);
+    }
+
+    static double toSeconds(Duration duration) {
+        return duration.toNanos() / 1e9;
+    }
+}
