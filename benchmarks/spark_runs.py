@@ -152,8 +152,6 @@ def start_spark(
             for slot in range(fleet.worker_count):
                 processes.start_worker(slot)
             defaults = get_spot_properties(time_scale=1)
-                "spark.locality.wait": "0ms"
-            }
             yield SparkCluster(
                 processes,
                 defaults | (properties or {}),
