@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of the REST API. Refusals and timeouts are {@link CommandException}s. */
 public final class ApiClient implements AutoCloseable {
-    private static final long MIN_POLL_MILLIS = 100;
+    private static final long MIN_POLL_MILLIS = 250;
     private static final long MAX_POLL_MILLIS = 2000;
 
     /** The poll interval is the job's wall time divided by this. */
@@ -63,8 +63,10 @@ public final class ApiClient implements AutoCloseable {
         return getMessage(formatJobPath(jobId) + "/logs", JobLog.newBuilder()).build();
     }
 
-    public void cancelJob(String jobId) throws IOException, InterruptedException {
-        connection.sendRequest("POST", formatJobPath(jobId) + "/cancel", BodyPublishers.noBody());
+    public JobReport cancelJob(String jobId) throws IOException, InterruptedException {
+        String path = formatJobPath(jobId) + "/cancel";
+        String reply = connection.sendRequest("POST", path, BodyPublishers.noBody());
+        return parseReply(reply, JobReport.newBuilder()).build();
     }
 
     public ClusterStatus getClusterStatus() throws IOException, InterruptedException {
@@ -92,8 +94,8 @@ public final class ApiClient implements AutoCloseable {
             String jobId, @Nullable Duration timeout, Consumer<JobReport> listener)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        JobReport report = getJob(jobId);
         while (true) {
-            JobReport report = getJob(jobId);
             listener.accept(report);
             boolean isExpired =
                     timeout != null && System.nanoTime() - startNanos >= timeout.toNanos();
@@ -101,7 +103,11 @@ public final class ApiClient implements AutoCloseable {
                 return report;
             }
             long intervalMillis = (long) (report.getWallSeconds() * 1000 / POLL_INTERVAL_DIVISOR);
-            Thread.sleep(Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS));
+            // The leader replies early if the job ends.
+            String query =
+                    "?wait_seconds="
+                            + Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS) / 1e3;
+            report = getMessage(formatJobPath(jobId) + query, JobReport.newBuilder()).build();
         }
     }
 

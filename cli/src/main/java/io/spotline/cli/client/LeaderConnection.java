@@ -154,8 +154,10 @@ final class LeaderConnection implements AutoCloseable {
                     ExitCode.UNAUTHORIZED,
                     "the cluster rejected the credentials in " + credentials.getDirectory());
         }
-        if (statusCode < 500 && !error.getCode().equals("not_leader")) {
-            throw new CommandException(ExitCode.REFUSED, error.getMessage());
+        // A coordinator replies 503 if it does not lead, or cannot reach the store.
+        if (statusCode <= 500) {
+            ExitCode exitCode = statusCode == 500 ? ExitCode.ERROR : ExitCode.REFUSED;
+            throw new CommandException(exitCode, error.getMessage());
         }
     }
 

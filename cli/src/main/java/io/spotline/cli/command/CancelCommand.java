@@ -23,8 +23,7 @@ final class CancelCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (ApiClient client = connection.createClient()) {
-            client.cancelJob(jobId);
-            JobReport report = client.getJob(jobId);
+            JobReport report = client.cancelJob(jobId);
             output.printResult(report, JobFormats.formatHeadline(report) + "\n");
         }
         return ExitCode.SUCCESS.getNumber();
