@@ -83,9 +83,16 @@ final class LocationTable {
             int partitionIndex = isFullTable ? row : update.getPartitionIndexes(row);
             int primary = update.getPrimaryHolders(row);
             int alternate = update.getAlternateHolders(row);
-            primaryHolders[partitionIndex] = primary == 0 ? null : peers.get(primary - 1);
-            alternateHolders[partitionIndex] = alternate == 0 ? null : peers.get(alternate - 1);
-            refreshPartition(partitionIndex);
+            SimulatedWorker primaryHolder = primary == 0 ? null : peers.get(primary - 1);
+            SimulatedWorker alternateHolder = alternate == 0 ? null : peers.get(alternate - 1);
+            // Most rows of the full table for a new worker repeat what a shared table holds.
+            if (primaryHolder == null
+                    || primaryHolder != primaryHolders[partitionIndex]
+                    || alternateHolder != alternateHolders[partitionIndex]) {
+                primaryHolders[partitionIndex] = primaryHolder;
+                alternateHolders[partitionIndex] = alternateHolder;
+                refreshPartition(partitionIndex);
+            }
         }
     }
 
