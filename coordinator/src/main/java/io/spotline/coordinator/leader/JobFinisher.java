@@ -1,6 +1,5 @@
 package io.spotline.coordinator.leader;
 
-import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
@@ -8,6 +7,7 @@ import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.ObjectChangedException;
@@ -84,9 +84,8 @@ final class JobFinisher {
     }
 
     private void startTask(StateRecord decision, JobTask task) {
-        state.findJob(decision.getRecord().getJobId())
-                .filter(job -> !job.isCleaned())
-                .map(JobMetadata::getDefinition)
+        state.findActiveSubmission(decision.getRecord().getJobId())
+                .map(JobSubmitted::getDefinition)
                 .ifPresent(
                         job ->
                                 leader.startTask(

@@ -2,6 +2,7 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StateCommand;
@@ -43,8 +44,36 @@ final class RecordAppender {
     }
 
     synchronized void proposeRecords(List<MetadataRecord> records) {
-        records.forEach(record -> nextBatch.command.addRecordsBuilder().setRecord(record));
+        for (MetadataRecord record : records) {
+            nextBatch.command.addRecordsBuilder().setRecord(record);
+            logProgress(record);
+        }
         requestCommit();
+    }
+
+    /** The line is committed with {@code record}, and outlives it when the job ends. */
+    private void logProgress(MetadataRecord record) {
+        long jobId = record.getJobId();
+        if (record.hasCommitDecided()) {
+            proposeLogMessage(jobId, "commit decided; publishing the output");
+        } else if (record.hasStageCompleted()) {
+            int stageIndex = record.getStageCompleted().getStageIndex();
+            String stageName =
+                    member.getState()
+                            .findActiveSubmission(jobId)
+                            .filter(JobSubmitted::hasGraph)
+                            .map(
+                                    submission ->
+                                            submission.getGraph().getStages(stageIndex).getName())
+                            .orElse("");
+            proposeLogMessage(
+                    jobId,
+                    "completed stage %d (%s) with %d tasks"
+                            .formatted(
+                                    stageIndex,
+                                    stageName,
+                                    record.getStageCompleted().getDigestsCount()));
+        }
     }
 
     RecordOutcome commitRecord(MetadataRecord.Builder record)

@@ -32,8 +32,4 @@ public record JobMetadata(List<StateRecord> records) {
     public boolean isEnded() {
         return findRecord(RecordCase.JOB_ENDED).isPresent();
     }
-
-    public boolean isCleaned() {
-        return records.getLast().getCleaned();
-    }
 }

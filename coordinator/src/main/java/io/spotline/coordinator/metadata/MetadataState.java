@@ -243,6 +243,13 @@ public final class MetadataState {
         return Optional.ofNullable(jobIdsByIdempotencyKey.get(key)).flatMap(this::findJob);
     }
 
+    /** Returns empty for a job that has been cleaned. Unlike {@link #findJob}, copies nothing. */
+    public synchronized Optional<JobSubmitted> findActiveSubmission(long jobId) {
+        return Optional.ofNullable(jobsById.get(jobId))
+                .filter(job -> !job.isCleaned())
+                .map(RetainedJob::getSubmission);
+    }
+
     public synchronized boolean isJobUnfinished(long jobId) {
         return reservedOutputsByJobId.containsKey(jobId);
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,13 @@ final class RetainedJob {
     }
 
     JobSubmitted getSubmission() {
-        return createMetadata().getSubmission().getJobSubmitted();
+        return Objects.requireNonNull(recordsBySequence.get(sequences.first()))
+                .getRecord()
+                .getJobSubmitted();
+    }
+
+    boolean isCleaned() {
+        return isCleaned;
     }
 
     long getLastSequence() {

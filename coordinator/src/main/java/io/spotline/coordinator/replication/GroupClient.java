@@ -14,6 +14,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.retry.RetryPolicies;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,10 @@ final class GroupClient {
 
     /** What a leader knows. {@code commitInfos} has the commit index that each member reported. */
     record LeaderView(RaftPeer leader, List<RaftPeer> members, List<CommitInfoProto> commitInfos) {
+        long getHighestCommitIndex() {
+            return commitInfos.stream().mapToLong(CommitInfoProto::getCommitIndex).max().orElse(-1);
+        }
+
         long getCommitIndex(String memberId) {
             return commitInfos.stream()
                     .filter(info -> info.getServer().getId().toStringUtf8().equals(memberId))
@@ -61,7 +66,7 @@ final class GroupClient {
                                     List.copyOf(info.getGroup().getPeers()),
                                     List.copyOf(info.getCommitInfos())));
                 }
-            } catch (IOException e) {
+            } catch (IOException | StatusRuntimeException e) {
                 LOG.debug("coordinator {} did not report its role", address, e);
             }
         }
@@ -82,6 +87,8 @@ final class GroupClient {
             if (!reply.isSuccess()) {
                 throw new IOException("cannot change the members: " + reply.getException());
             }
+        } catch (StatusRuntimeException e) {
+            throw new IOException("cannot change the members: " + e.getMessage(), e);
         }
     }
 

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_STUCK_CHECK_COUNT = 50;
 
     private final RaftSettings settings;
     private final List<String> addresses;
@@ -40,6 +41,8 @@ public final class MemberSupervisor {
     private boolean isGroupVerified;
     private boolean isConfirmedByLeader;
     private boolean hasStartedMember;
+    private long previousLastIndex;
+    private int stuckCheckCount;
     private String lastProblem = "";
 
     /** {@code roleListener} runs when the member or its role may have changed. */
@@ -84,7 +87,7 @@ public final class MemberSupervisor {
             } else {
                 checkMember(current);
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             boolean isStoreMisconfigured =
                     !hasStartedMember
                             && (e instanceof StoreAccessDeniedException
@@ -184,6 +187,7 @@ public final class MemberSupervisor {
                 identity.getGroup().getGroupEpoch(),
                 settings.address());
         hasStartedMember = true;
+        stuckCheckCount = 0;
         isConfirmedByLeader = false;
         roleListener.run();
     }
@@ -246,7 +250,22 @@ public final class MemberSupervisor {
         } else if (view.getCommitIndex(current.getMemberId()) > current.getLastIndex()) {
             discardMember("its disk lacks entries that it had acknowledged");
         } else {
-            isConfirmedByLeader = true;
+            checkCatchUp(current, view);
+        }
+    }
+
+    /** A leader never resends entries that a member has acknowledged and then lost. */
+    private void checkCatchUp(RaftMember current, LeaderView view) throws IOException {
+        long lastIndex = current.getLastIndex();
+        isConfirmedByLeader = lastIndex >= view.getHighestCommitIndex();
+        boolean isStuck =
+                !isConfirmedByLeader
+                        && lastIndex == previousLastIndex
+                        && current.findLeaderAddress().isPresent();
+        previousLastIndex = lastIndex;
+        stuckCheckCount = isStuck ? stuckCheckCount + 1 : 0;
+        if (stuckCheckCount > MAX_STUCK_CHECK_COUNT) {
+            discardMember("it does not catch up from index " + lastIndex);
         }
     }
 

@@ -34,15 +34,11 @@ public record RaftSettings(
     /** Commands are split into entries of this size, so that none delays a heartbeat for long. */
     static final int FRAGMENT_BYTES = 1 << 20;
 
-    private static final int THREAD_COUNT = 2;
-
     RaftProperties createServerProperties(Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         GrpcConfigKeys.Server.setHost(properties, address.host());
         GrpcConfigKeys.Server.setPort(properties, address.getRaftPort());
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, THREAD_COUNT);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, THREAD_COUNT);
 
         Rpc.setTimeoutMin(properties, scaleElectionTimeout(1));
         Rpc.setTimeoutMax(properties, scaleElectionTimeout(2));
@@ -54,7 +50,7 @@ public record RaftSettings(
         LeaderElection.setLeaderStepDownWaitTime(properties, scaleElectionTimeout(4));
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
         Log.Appender.setRetryPolicy(properties, "10ms,5, 200ms," + Integer.MAX_VALUE / 2);
-        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+
         RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
 
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(2L * FRAGMENT_BYTES));
@@ -74,7 +70,7 @@ public record RaftSettings(
     RaftProperties createClientProperties(Duration requestTimeout) {
         RaftProperties properties = new RaftProperties();
         RaftClientConfigKeys.Rpc.setRequestTimeout(properties, convertDuration(requestTimeout));
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
+
         return properties;
     }
 
