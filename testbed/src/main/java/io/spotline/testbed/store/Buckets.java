@@ -37,6 +37,10 @@ final class Buckets implements AutoCloseable {
     private static final Pattern BUCKET_NAME = Pattern.compile("[a-z0-9][a-z0-9.-]{0,62}");
     private static final int MAX_KEY_BYTES = 1_024;
     private static final int MAX_FILE_NAME_BYTES = 255;
+
+    /** Holds the object {@code a/}. The name sorts before its siblings, as that key does. */
+    private static final String MARKER_FILE_NAME = " directory-marker";
+
     private static final int LOCK_COUNT = 1_024;
     private static final int MAX_RENAME_ATTEMPT_COUNT = 100;
 
@@ -129,10 +133,22 @@ final class Buckets implements AutoCloseable {
 
     /** Returns whether {@code key} maps to a file inside its bucket's directory. */
     static boolean isValidKey(String key) {
-        return StorageUris.isContainedPath(key)
+        return StorageUris.isContainedPath(getRelativePath(key))
+                && getKey(key).equals(key)
                 && key.getBytes(UTF_8).length <= MAX_KEY_BYTES
                 && Arrays.stream(key.split("/"))
                         .allMatch(name -> name.getBytes(UTF_8).length <= MAX_FILE_NAME_BYTES);
+    }
+
+    private static String getRelativePath(String key) {
+        return key.endsWith("/") ? key + MARKER_FILE_NAME : key;
+    }
+
+    /** Returns the key of the file at {@code relativePath} in a bucket's directory. */
+    static String getKey(String relativePath) {
+        return relativePath.endsWith("/" + MARKER_FILE_NAME)
+                ? relativePath.substring(0, relativePath.length() - MARKER_FILE_NAME.length())
+                : relativePath;
     }
 
     /** Returns the file of a key that may be written, or throws. */
@@ -143,9 +159,11 @@ final class Buckets implements AutoCloseable {
         }
         if (!isValidKey(key)) {
             throw S3Error.createInvalidArgument(
-                    "key=" + key + " is too long, or has an empty, \".\" or \"..\" segment");
+                    "key="
+                            + key
+                            + " is too long, or has an empty, \".\" or \"..\" segment, or a reserved name");
         }
-        return directory.resolve(key);
+        return directory.resolve(getRelativePath(key));
     }
 
     /** Returns an unused path on the buckets' file system. Leftovers are deleted at the start. */
@@ -158,7 +176,7 @@ final class Buckets implements AutoCloseable {
         if (!isValidKey(key)) {
             throw S3Error.createNoSuchKey(key);
         }
-        Path file = directory.resolve(key);
+        Path file = directory.resolve(getRelativePath(key));
         synchronized (getKeyLock(file)) {
             ObjectInfo version =
                     LocalFiles.findFile(file).orElseThrow(() -> S3Error.createNoSuchKey(key));

@@ -206,8 +206,9 @@ final class S3Operations {
                     "NextContinuationToken", Base64.getUrlEncoder().encodeToString(lastKey));
         }
         for (ObjectInfo object : objects) {
+            String key = Buckets.getKey(object.uri().substring(bucketUri.length()));
             result.startElement("Contents")
-                    .addField("Key", encoder.apply(object.uri().substring(bucketUri.length())))
+                    .addField("Key", encoder.apply(key))
                     .addField(
                             "LastModified", readModificationTime(StorageUris.getPath(object.uri())))
                     .addField("ETag", object.etag())

@@ -114,6 +114,20 @@ class StoreServerTest extends StoreServerFixture {
     }
 
     @Test
+    void storesDirectoryMarkers() {
+        for (String key : List.of("a/", "a/b")) {
+            sdkClient.putObject(request -> request.bucket("data").key(key), RequestBody.empty());
+        }
+        assertThat(sdkClient.listObjectsV2(request -> request.bucket("data")).contents())
+                .extracting(object -> object.key())
+                .containsExactly("a/", "a/b");
+        sdkClient.deleteObject(request -> request.bucket("data").key("a/"));
+        assertThat(sdkClient.listObjectsV2(request -> request.bucket("data")).contents())
+                .extracting(object -> object.key())
+                .containsExactly("a/b");
+    }
+
+    @Test
     void namesAnAbsentBucket() {
         assertThatThrownBy(() -> new OutputPublisher(store).isOutputPresent("s3://absent/out"))
                 .isInstanceOf(ObjectNotFoundException.class)
