@@ -112,7 +112,19 @@ final class ScenarioOptions {
             names = "--detection-delay",
             paramLabel = "DURATION",
             description = "The time to detect a worker's loss. Default: 5s.")
-    private Duration detectionDelay = Duration.ofSeconds((long) CONTROL.detectionSeconds());
+    private Duration detectionDelay = toDuration(CONTROL.detectionSeconds());
+
+    @Option(
+            names = "--election-delay",
+            paramLabel = "DURATION",
+            description = "The time without a leader after its loss. Default: 1s.")
+    private Duration electionDelay = toDuration(CONTROL.electionSeconds());
+
+    @Option(
+            names = "--commit-delay",
+            paramLabel = "DURATION",
+            description = "The time to replicate a metadata record. Default: 10ms.")
+    private Duration commitDelay = toDuration(CONTROL.commitSeconds());
 
     @Option(
             names = "--startup-delay",
@@ -183,9 +195,9 @@ final class ScenarioOptions {
                                 CONTROL.quantumSeconds() / Math.max(1, timeScale)),
                         CONTROL.messageSeconds(),
                         toSeconds(detectionDelay),
-                        CONTROL.commitSeconds(),
+                        toSeconds(commitDelay),
                         CONTROL.decisionLogSeconds() / timeScale,
-                        CONTROL.electionSeconds(),
+                        toSeconds(electionDelay),
                         CONTROL.registrationGraceSeconds());
         return Scenario.createBaseline(
                 job.scaleData(dataScale),
@@ -221,6 +233,10 @@ final class ScenarioOptions {
 
     private Trace adjustTrace(Trace trace) {
         return (removesNotices ? trace.removeNotices() : trace).scaleTime(timeScale);
+    }
+
+    private static Duration toDuration(double seconds) {
+        return Duration.ofNanos(Math.round(seconds * 1e9));
     }
 
     static double toSeconds(Duration duration) {

@@ -158,11 +158,11 @@ final class SimulatedWorker {
     }
 
     /**
-     * Returns the file of {@code partition}, or null if it is absent or has failed verification.
+     * Returns the file of {@code partition}. Reports an absent or corrupt one, and returns null.
      */
     WorkerDisk.@Nullable Replica readReplica(SimulatedPartition partition) {
         WorkerDisk.Replica replica = disk.findReplica(partition);
-        if (replica == null || !replica.isCorrupt) {
+        if (replica != null && !replica.isCorrupt) {
             return replica;
         }
         disk.removeReplica(partition);
@@ -211,7 +211,7 @@ final class SimulatedWorker {
     /** Reconnects after a random delay, unless {@code closedConnection} was already replaced. */
     void handleClosure(Connection closedConnection) {
         scheduleAfter(
-                cluster.control.electionSeconds() * cluster.random.nextDouble(0.1, 1),
+                Math.max(cluster.control.electionSeconds(), cluster.control.quantumSeconds()) * cluster.random.nextDouble(0.1, 1),
                 () -> {
                     if (closedConnection.equals(connection)) {
                         connectToLeader();
