@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Converts binary alignments to their SAM values. htsjdk's codec is several times slower and
- * reorders tags (journal/input-splits.md); the tests use it as the reference encoder.
+ * Converts binary alignments to their SAM values. htsjdk's codec is slower and reorders tags
+ * (journal/input-splits.md); the tests use it as the reference encoder.
  */
 @SuppressWarnings("ByteBufferBackingArray") // BamScanner's slices are backed by an array.
 final class BamDecoder {
