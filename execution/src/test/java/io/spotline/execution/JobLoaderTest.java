@@ -1,0 +1,93 @@
+package io.spotline.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.api.Job;
+import io.spotline.api.Pipeline;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobLoaderTest {
+    @TempDir Path directory;
+
+    /** Writes whether its class loader finds the class that its argument names. */
+    public static final class VisibilityJob implements Job {
+        private record Visibility(boolean isVisible) {}
+
+        @Override
+        public void define(Pipeline pipeline) {
+            String className = pipeline.getArgument("class");
+            pipeline.range(1)
+                    .map(Visibility.class, _ -> findClass(className))
+                    .distinct()
+                    .writeTsv("visible");
+        }
+
+        private static Visibility findClass(String className) {
+            try {
+                Thread.currentThread().getContextClassLoader().loadClass(className);
+                return new Visibility(true);
+            } catch (ClassNotFoundException _) {
+                return new Visibility(false);
+            }
+        }
+    }
+
+    @Test
+    void showsTheJobOnlyTheJdkTheApiAndItsJar() throws Exception {
+        assertThat(checkVisibility("java.sql.Date")).isTrue();
+        assertThat(checkVisibility("io.spotline.api.Lookup")).isTrue();
+        assertThat(checkVisibility("io.spotline.execution.JobLoader")).isFalse();
+        assertThat(checkVisibility("com.google.protobuf.Message")).isFalse();
+    }
+
+    @Test
+    void namesTheCauseOfEachRefusal() throws IOException {
+        Path jar = createJar();
+        Path text = Files.writeString(directory.resolve("text.jar"), "text");
+
+        assertRefusal(text, "Any", "text.jar is not a readable jar");
+        assertRefusal(jar, "Missing", "has no class Missing");
+        assertRefusal(jar, "java.lang.String", "does not implement io.spotline.api.Job");
+        assertRefusal(jar, Job.class.getName(), "public no-argument constructor");
+        assertRefusal(
+                jar, VisibilityJob.class.getName(), "arguments are [] (at JobLoaderTest.java:");
+    }
+
+    private static void assertRefusal(Path jar, String className, String expectedMessage) {
+        assertThatThrownBy(() -> JobLoader.loadJob(jar, className, Map.of()))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private boolean checkVisibility(String className) throws Exception {
+        try (LoadedJob job =
+                JobLoader.loadJob(
+                        createJar(), VisibilityJob.class.getName(), Map.of("class", className))) {
+            return Boolean.parseBoolean(
+                    TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("visible").getFirst());
+        }
+    }
+
+    private Path createJar() throws IOException {
+        Path jar = directory.resolve("job.jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            for (Class<?> type : JobLoaderTest.class.getNestMembers()) {
+                String name = type.getName().replace('.', '/') + ".class";
+                output.putNextEntry(new JarEntry(name));
+                try (InputStream input = type.getClassLoader().getResourceAsStream(name)) {
+                    input.transferTo(output);
+                }
+            }
+        }
+        return jar;
+    }
+}

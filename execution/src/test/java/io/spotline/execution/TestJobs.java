@@ -1,0 +1,107 @@
+package io.spotline.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.Job;
+import io.spotline.api.Pipeline;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.execution.local.LocalRunner.Options;
+import io.spotline.execution.local.LocalRunner.StageResult;
+import io.spotline.execution.partition.Compression;
+import io.spotline.protocol.message.PartitionInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Runs jobs in temporary directories. */
+public final class TestJobs {
+    public static final Options LARGE_BUDGET = new Options(2, 256 << 20, Compression.NONE);
+    public static final Options TINY_BUDGET = new Options(3, 32 << 10, Compression.LZ4);
+
+    /** The lines of each output, and every partition. */
+    public record Result(Map<String, List<String>> outputs, List<PartitionInfo> partitions) {
+        public List<String> getLines(String outputName) {
+            return outputs.get(outputName);
+        }
+
+        public long getSpilledBytes() {
+            return partitions.stream().mapToLong(PartitionInfo::getSpilledBytes).sum();
+        }
+
+        List<List<Long>> getDigestsAndSizes() {
+            return partitions.stream()
+                    .map(
+                            info ->
+                                    List.of(
+                                            info.getDigest(),
+                                            info.getRawBytes(),
+                                            info.getRecordCount()))
+                    .toList();
+        }
+    }
+
+    private TestJobs() {}
+
+    /** Returns {@code records} as a dataset of {@code taskCount} partitions. */
+    public static <T> Dataset<T> createDataset(
+            Pipeline pipeline, Class<T> type, List<T> records, int taskCount) {
+        return pipeline.range(taskCount)
+                .flatMap(
+                        type,
+                        (index, output) ->
+                                records.subList(
+                                                (int) (records.size() * index / taskCount),
+                                                (int) (records.size() * (index + 1) / taskCount))
+                                        .forEach(output::emit));
+    }
+
+    /** Asserts that every partition is the same at both budgets, and returns the tiny one's run. */
+    public static Result runAtBothBudgets(Job job) throws Exception {
+        Result expected = runJob(job, LARGE_BUDGET);
+        Result actual = runJob(job, TINY_BUDGET);
+        assertThat(actual.getDigestsAndSizes()).isEqualTo(expected.getDigestsAndSizes());
+        return actual;
+    }
+
+    public static Result runJob(Job job, Options options) throws Exception {
+        try (LoadedJob loadedJob = JobLoader.loadJob(job, Map.of())) {
+            return runJob(loadedJob, options);
+        }
+    }
+
+    public static Result runJob(LoadedJob job, Options options) throws Exception {
+        Path directory = Files.createTempDirectory("job");
+        try {
+            List<StageResult> stages = LocalRunner.runJob(job, options, directory);
+            Map<String, List<String>> outputs = new TreeMap<>();
+            for (Path file : listTree(directory)) {
+                if (Files.isRegularFile(file)) {
+                    outputs.computeIfAbsent(
+                                    file.getParent().getFileName().toString(),
+                                    _ -> new ArrayList<>())
+                            .addAll(Files.readAllLines(file));
+                }
+            }
+            return new Result(
+                    outputs,
+                    stages.stream().flatMap(stage -> stage.partitions().stream()).toList());
+        } finally {
+            for (Path path : listTree(directory).reversed()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    private static List<Path> listTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.sorted(Comparator.naturalOrder()).toList();
+        }
+    }
+}
