@@ -13,7 +13,8 @@ final class ArrayCodecs {
             case "short" -> Codecs.composeCodec(ArrayCodecs::writeShorts, ArrayCodecs::readShorts);
             case "char" -> Codecs.composeCodec(ArrayCodecs::writeChars, ArrayCodecs::readChars);
             case "int" -> Codecs.composeCodec(ArrayCodecs::writeInts, ArrayCodecs::readInts);
-            case "long" -> Codecs.composeCodec(ArrayCodecs::writeLongs, ArrayCodecs::readLongs);
+            case "long" ->
+                    Codecs.composeCodec(ByteWriter::writeLongArray, ByteReader::readLongArray);
             case "float" -> Codecs.composeCodec(ArrayCodecs::writeFloats, ArrayCodecs::readFloats);
             case "double" ->
                     Codecs.composeCodec(ArrayCodecs::writeDoubles, ArrayCodecs::readDoubles);
@@ -79,21 +80,6 @@ final class ArrayCodecs {
         int[] values = new int[reader.readVarint()];
         for (int index = 0; index < values.length; index++) {
             values[index] = reader.readInt();
-        }
-        return values;
-    }
-
-    private static void writeLongs(ByteWriter writer, long[] values) {
-        writer.writeVarint(values.length);
-        for (long value : values) {
-            writer.writeLong(value);
-        }
-    }
-
-    private static long[] readLongs(ByteReader reader) {
-        long[] values = new long[reader.readVarint()];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = reader.readLong();
         }
         return values;
     }

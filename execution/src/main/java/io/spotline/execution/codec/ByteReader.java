@@ -77,6 +77,16 @@ public final class ByteReader {
         return Arrays.copyOfRange(buffer, offset, offset + length);
     }
 
+    public long[] readLongArray() {
+        long[] values = new long[readVarint()];
+        byte[] source = buffer;
+        int offset = skipBytes(Long.BYTES * values.length);
+        for (int index = 0; index < values.length; index++) {
+            values[index] = Bytes.getLong(source, offset + Long.BYTES * index);
+        }
+        return values;
+    }
+
     public String readString() {
         int length = readVarint();
         return new String(buffer, skipBytes(length), length, UTF_8);

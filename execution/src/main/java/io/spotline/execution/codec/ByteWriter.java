@@ -98,6 +98,18 @@ public final class ByteWriter {
         writeRawBytes(value, 0, value.length);
     }
 
+    public void writeLongArray(long[] values) {
+        writeVarint(values.length);
+        checkRecordSize((long) Long.BYTES * values.length);
+        reserveBytes(Long.BYTES * values.length);
+        byte[] target = buffer;
+        int offset = position;
+        for (int index = 0; index < values.length; index++) {
+            Bytes.putLong(target, offset + Long.BYTES * index, values[index]);
+        }
+        position = offset + Long.BYTES * values.length;
+    }
+
     public void writeString(String value) {
         int startPosition = position;
         int length = value.length();
