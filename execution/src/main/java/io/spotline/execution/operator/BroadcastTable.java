@@ -19,7 +19,9 @@ interface BroadcastTable<V> {
     /** Returns the values of the builder's key in value order. */
     List<V> findValues(EntryBuilder key);
 
-    /** Returns the table of the step's side input: on the heap if it fits the memory budget. */
+    /**
+     * Returns the table of the step's side input: on the heap if it fits half the memory budget.
+     */
     static <K, V> BroadcastTable<V> getTable(OperatorContext context, KeyDefinition<K, V> key) {
         return context.getSharedTable(key, () -> buildTable(context, key));
     }
@@ -43,7 +45,7 @@ interface BroadcastTable<V> {
                     }
                 });
         sorter.sortEntries();
-        if (heapBytes[0] <= context.task().getEnvironment().getMemoryBudgetBytes()) {
+        if (heapBytes[0] <= context.task().getEnvironment().getMemoryBudgetBytes() / 2) {
             return buildHeapTable(sorter, keyEncoder.getEntry(), codec);
         }
         try {

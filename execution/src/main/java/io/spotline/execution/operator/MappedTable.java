@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A broadcast table that exceeds the memory budget: sorted entries in one mapped file, and the
+ * A broadcast table that is too large for the heap: sorted entries in one mapped file, and the
  * prefix and end offset of each in another. The files are deleted at once and live until the table
  * is garbage collected.
  */

@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the operators of one task attempt share. */
@@ -99,7 +101,12 @@ public final class TaskContext {
 
     /** Returns one reader per segment of input {@code inputIndex}. */
     public List<SegmentReader> openInput(int inputIndex) {
-        List<MemorySegment> segments = environment.getInputSegments(inputIndex);
+        List<MemorySegment> segments;
+        try {
+            segments = environment.getInputSegments(inputIndex);
+        } catch (UncheckedIOException exception) {
+            throw recordIoFailure(Objects.requireNonNull(exception.getCause()));
+        }
         List<SegmentReader> readers = new ArrayList<>(segments.size());
         for (MemorySegment segment : segments) {
             readers.add(new SegmentReader(this, segment, inputIndex, readers.size()));

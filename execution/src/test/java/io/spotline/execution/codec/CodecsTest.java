@@ -97,7 +97,8 @@ class CodecsTest {
 
         assertThat(roundTripValue(Scalars.class, scalars)).isEqualTo(scalars);
         assertThat(roundTripValue(PrimitiveArrays.class, arrays))
-                .usingRecursiveComparison().withEqualsForType(Double::equals, Double.class)
+                .usingRecursiveComparison()
+                .withEqualsForType(Double::equals, Double.class)
                 .isEqualTo(arrays);
         assertThat(roundTripValue(Long.class, bits)).isEqualTo(bits);
     }
@@ -113,7 +114,8 @@ class CodecsTest {
                         Arrays.asList(null, List.of(), Arrays.asList(count, null)));
 
         assertThat(roundTripValue(Nested.class, nested))
-                .usingRecursiveComparison().withEqualsForType(Double::equals, Double.class)
+                .usingRecursiveComparison()
+                .withEqualsForType(Double::equals, Double.class)
                 .isEqualTo(nested);
     }
 
