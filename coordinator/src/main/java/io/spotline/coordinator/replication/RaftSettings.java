@@ -57,6 +57,8 @@ public record RaftSettings(
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(FRAGMENT_BYTES));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * FRAGMENT_BYTES));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4L * FRAGMENT_BYTES));
+        // A power loss can tear the last entry. A truncated log is treated like an outdated disk.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeUptoSnapshotIndex(properties, true);
         Log.setPurgeGap(properties, snapshotInterval);

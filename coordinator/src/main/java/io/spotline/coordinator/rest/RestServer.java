@@ -44,12 +44,22 @@ public final class RestServer implements AutoCloseable {
             CoordinatorView coordinator,
             JarRepository jars)
             throws IOException {
+        this(address, !address.isLoopback(), credentials, coordinator, jars);
+    }
+
+    RestServer(
+            CoordinatorAddress address,
+            boolean usesTls,
+            Credentials credentials,
+            CoordinatorView coordinator,
+            JarRepository jars)
+            throws IOException {
         this.credentials = credentials;
         this.coordinator = coordinator;
         routes = new ApiRoutes(coordinator, jars).getRoutes();
         // The server writes headers and body separately, which costs 40 ms with Nagle's algorithm.
         System.setProperty("sun.net.httpserver.nodelay", "true");
-        if (address.isLoopback()) {
+        if (!usesTls) {
             server = HttpServer.create();
         } else {
             HttpsServer httpsServer = HttpsServer.create();
@@ -180,6 +190,8 @@ public final class RestServer implements AutoCloseable {
         } else {
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
+            // Closing the exchange would first wait for the rest of the request.
+            exchange.getResponseBody().flush();
         }
     }
 

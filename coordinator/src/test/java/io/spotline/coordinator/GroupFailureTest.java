@@ -1,0 +1,327 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.coordinator.TestGroup.parseError;
+import static io.spotline.coordinator.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.ApiError;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SubmitRequest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group of three through the loss of members and of their disks. */
+class GroupFailureTest {
+    @TempDir Path directory;
+    private TestGroup group;
+    private int leader;
+    private int follower;
+    private int otherFollower;
+
+    @BeforeEach
+    void startGroup() throws Exception {
+        group = new TestGroup(directory, 3);
+        group.startAllMembers();
+        leader = group.findLeaderIndex();
+        follower = (leader + 1) % 3;
+        otherFollower = (leader + 2) % 3;
+    }
+
+    @AfterEach
+    void stopGroup() {
+        group.close();
+    }
+
+    @Test
+    void redirectsClientsAndWorkersFromFollower() throws Exception {
+        ApiError error =
+                parseError(
+                        group.sendRequest(
+                                follower,
+                                "GET",
+                                "/v1/jobs",
+                                new byte[0],
+                                group.credentials.getApiToken()));
+        assertThat(error.getCode()).isEqualTo("not_leader");
+        assertThat(error.getLeaderApiAddress()).isEqualTo(group.addresses.get(leader).toString());
+        try (ScriptedWorker worker = new ScriptedWorker(group, follower, createRegistration(1))) {
+            waitUntil("the follower closes the connection", () -> worker.isClosed);
+            assertThat(worker.messages.getFirst().getNotLeader().getLeaderAddress())
+                    .isEqualTo(group.addresses.get(leader).getWorkerEndpoint());
+        }
+    }
+
+    @Test
+    void completesJobAndKeepsItsKeyAfterFailover() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        // Several Raft entries long.
+        request.putArguments("padding", "x".repeat(5 << 20));
+        String jobId = group.submitJob(request);
+        long firstEpoch;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            firstEpoch = worker.getLeaderEpoch();
+            group.stopMember(leader);
+        }
+
+        assertThat(group.submitJob(request)).isEqualTo(jobId);
+        try (ScriptedWorker worker =
+                connectToLeader(group, createRegistration(1).setLeaderEpoch(firstEpoch))) {
+            assertThat(worker.getLeaderEpoch()).isGreaterThan(firstEpoch);
+            worker.completeTasks(2);
+            JobReport report = group.waitForJobEnd(jobId);
+            assertThat(report.getState()).isEqualTo("completed");
+            assertThat(report.getLeaderChangeCount()).isPositive();
+        }
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+        assertThat(group.callLeader("GET", "/v1/jobs/" + jobId + "/logs").body())
+                .containsSubsequence("submitted", "took over", "completed");
+    }
+
+    @Test
+    void refusesReadsWithoutQuorum() throws Exception {
+        group.stopMember(follower);
+        group.stopMember(otherFollower);
+
+        assertThat(
+                        parseError(
+                                        group.sendRequest(
+                                                leader,
+                                                "GET",
+                                                "/v1/jobs",
+                                                new byte[0],
+                                                group.credentials.getApiToken()))
+                                .getCode())
+                .isEqualTo("not_leader");
+    }
+
+    @Test
+    void replacesWipedMembersInTurnFromSnapshots() throws Exception {
+        String jobId = group.submitJob("output");
+        // Enough bytes to close log segments and enough entries to purge them after a snapshot.
+        for (int index = 0; index < 2; index++) {
+            group.submitJob(
+                    group.createRequest("large-" + index)
+                            .putArguments("padding", "x".repeat(5 << 20)));
+        }
+        waitUntil(
+                "the leader has purged the start of its log",
+                () ->
+                        group.listJobIds().size() == 3
+                                && findFiles(group.findLeaderIndex(), "log_0-").isEmpty());
+
+        for (int index = 0; index < 3; index++) {
+            String oldId = group.getHealth(index).getCoordinatorId();
+            group.wipeMember(index);
+            group.startMember(index);
+            waitUntilReplaced(index, oldId);
+            assertThat(findFiles(index, "snapshot.")).isNotEmpty();
+        }
+
+        assertThat(group.listJobIds()).hasSize(3).startsWith(jobId);
+        assertThat(directory.resolve("store/groups/1")).doesNotExist();
+    }
+
+    @Test
+    void resumesAfterRestartOfAllMembers() throws Exception {
+        String firstJobId = group.submitJob("first");
+        waitUntil(
+                "the leader has a snapshot",
+                () -> !findFiles(group.findLeaderIndex(), "snapshot.").isEmpty());
+        String secondJobId = group.submitJob("second");
+        String memberId = group.getHealth(0).getCoordinatorId();
+
+        List.of(0, 1, 2).forEach(group::stopMember);
+        group.startAllMembers();
+
+        assertThat(group.listJobIds()).containsExactly(firstJobId, secondJobId);
+        assertThat(group.getHealth(0).getCoordinatorId()).isEqualTo(memberId);
+    }
+
+    @Test
+    void formsNoGroupFromTwoWipedMembersUntilRecovery() throws Exception {
+        String jobId = group.submitJob("output");
+        String cancelledJobId = group.submitJob("cancelled");
+        group.callLeader("POST", "/v1/jobs/" + cancelledJobId + "/cancel");
+        group.stopMember(leader);
+        group.wipeMember(follower);
+        group.wipeMember(otherFollower);
+        group.startMember(follower);
+        group.startMember(otherFollower);
+
+        long endNanos =
+                System.nanoTime() + 4 * CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT.toNanos();
+        waitUntil(
+                "several election timeouts have passed",
+                () -> {
+                    assertThat(group.getHealth(follower).getRole()).isEqualTo("joining");
+                    assertThat(group.getHealth(otherFollower).getRole()).isEqualTo("joining");
+                    return System.nanoTime() - endNanos > 0;
+                });
+        assertThat(Coordinator.recoverGroup(group.getStoreUri())).isEqualTo(1);
+
+        assertThat(group.listJobIds()).containsExactly(jobId, cancelledJobId);
+        assertThat(group.getJob(cancelledJobId).getState()).isEqualTo("cancelled");
+        // The survivor of the old group discards its disk and joins.
+        group.startAllMembers();
+        assertThat(group.listJobIds()).containsExactly(jobId, cancelledJobId);
+    }
+
+    @Test
+    void fencesRunningGroupAndDiscardsWorkerDataOnRecovery() throws Exception {
+        String jobId = group.submitJob("output");
+        SubmitRequest.Builder laterRequest = group.createRequest("later");
+        long oldEpoch;
+        String laterJobId;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            oldEpoch = worker.getLeaderEpoch();
+            Coordinator.recoverGroup(group.getStoreUri());
+            // The old leader cannot acknowledge this, so the reply is from the new group.
+            laterJobId = group.submitJob(laterRequest);
+            assertThat(directory.resolve("store/groups/1/descriptor")).exists();
+            waitUntil("the old leader closes the connection", () -> worker.isClosed);
+        }
+        group.waitUntilAllMembersVote();
+
+        assertThat(group.listJobIds()).containsExactly(jobId, laterJobId);
+        long id = Identifiers.parseId(jobId);
+        try (ScriptedWorker worker =
+                connectToLeader(
+                        group, createRegistration(1).setLeaderEpoch(oldEpoch).addJobIds(id))) {
+            assertThat(worker.getLeaderEpoch()).isGreaterThan(oldEpoch);
+            assertThat(worker.messages.getFirst().getEndedJobIdsList()).containsExactly(id);
+        }
+    }
+
+    @Test
+    void bringsMemberWithOutdatedDiskUpToDate() throws Exception {
+        group.stopMember(follower);
+        copyDirectory(group.getDataDirectory(follower), directory.resolve("backup"));
+        group.startAllMembers();
+        // The commit needs the follower's acknowledgement.
+        group.stopMember(otherFollower);
+        String jobId = group.submitJob("output");
+        group.startAllMembers();
+
+        restoreBackup(follower);
+        group.startMember(follower);
+
+        // By catching up or by replacement. Each request adds Raft entries.
+        List<String> oldSnapshots = findFiles(follower, "snapshot.");
+        waitUntil(
+                "the member votes with a newer snapshot",
+                () ->
+                        group.listJobIds().size() == 1
+                                && !oldSnapshots.containsAll(findFiles(follower, "snapshot."))
+                                && group.getHealth(follower).getRole().equals("follower"));
+        group.waitUntilAllMembersVote();
+        group.stopMember(leader);
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void keepsAcknowledgedJobWhenOutdatedAndLaggingMembersElectLeader() throws Exception {
+        String firstJobId = group.submitJob("first");
+        group.stopMember(follower);
+        copyDirectory(group.getDataDirectory(follower), directory.resolve("backup"));
+        group.startAllMembers();
+        group.stopMember(otherFollower);
+        String secondJobId = group.submitJob("second");
+        group.stopMember(leader);
+        restoreBackup(follower);
+
+        group.startMember(follower);
+        group.startMember(otherFollower);
+        assertThat(group.listJobIds()).containsExactly(firstJobId, secondJobId);
+
+        // The former leader has applied entries that the group has overwritten.
+        String thirdJobId = group.submitJob("third");
+        group.startMember(leader);
+        waitUntil(
+                "the former leader has taken part in a snapshot",
+                () ->
+                        group.listJobIds().size() == 3
+                                && !findFiles(leader, "snapshot.").isEmpty()
+                                && group.getHealth(leader).getRole().equals("follower"));
+        group.waitUntilAllMembersVote();
+        group.stopMember(group.findLeaderIndex());
+        assertThat(group.listJobIds()).containsExactly(firstJobId, secondJobId, thirdJobId);
+    }
+
+    @Test
+    void restartsWithTornLogEntries() throws Exception {
+        String jobId = group.submitJob("output");
+        List.of(0, 1, 2).forEach(group::stopMember);
+        try (Stream<Path> paths = Files.walk(directory)) {
+            List<Path> segments =
+                    paths.filter(
+                                    path ->
+                                            path.getFileName()
+                                                    .toString()
+                                                    .startsWith("log_inprogress_"))
+                            .toList();
+            assertThat(segments).hasSize(3);
+            for (Path segment : segments) {
+                byte[] bytes = Files.readAllBytes(segment);
+                int lastIndex = bytes.length - 1;
+                while (bytes[lastIndex] == 0) {
+                    lastIndex--;
+                }
+                bytes[lastIndex - 5] ^= 1;
+                Files.write(segment, bytes);
+            }
+        }
+
+        group.startAllMembers();
+
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    private void waitUntilReplaced(int index, String oldId) throws Exception {
+        waitUntil("member " + oldId + " is replaced", () -> isReplaced(index, oldId));
+        group.waitUntilAllMembersVote();
+    }
+
+    private boolean isReplaced(int index, String oldId) throws Exception {
+        var health = group.getHealth(index);
+        return !health.getRole().equals("joining") && !health.getCoordinatorId().equals(oldId);
+    }
+
+    private List<String> findFiles(int index, String namePrefix) {
+        Path storage = group.getDataDirectory(index).resolve("raft-storage");
+        return listChildren(storage.toFile())
+                .flatMap(GroupFailureTest::listChildren)
+                .flatMap(GroupFailureTest::listChildren)
+                .map(File::getName)
+                .filter(name -> name.startsWith(namePrefix))
+                .toList();
+    }
+
+    /** Tolerates concurrent deletion, unlike {@link Files#walk}. */
+    private static Stream<File> listChildren(File parent) {
+        return Stream.ofNullable(parent.listFiles()).flatMap(Stream::of);
+    }
+
+    private void restoreBackup(int index) throws IOException {
+        group.wipeMember(index);
+        Files.move(directory.resolve("backup"), group.getDataDirectory(index));
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.spotline.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerMessage;
+import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.transport.ControlClient;
+import io.spotline.protocol.transport.ControlConnection;
+import io.spotline.protocol.transport.ControlListener;
+import io.spotline.protocol.transport.ControlTimeouts;
+import io.spotline.protocol.transport.Transport;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** One control connection of a worker whose sink tasks finish when the test says so. */
+final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessage>, AutoCloseable {
+    final List<LeaderMessage> messages = new CopyOnWriteArrayList<>();
+    final BlockingQueue<TaskSpec> tasks = new LinkedBlockingQueue<>();
+    volatile boolean isClosed;
+
+    private final Map<Long, JobStart> jobsById = new ConcurrentHashMap<>();
+    private final Registration registration;
+    private final Transport transport;
+    private final ControlConnection<WorkerMessage> connection;
+
+    ScriptedWorker(TestGroup group, int memberIndex, Registration.Builder registration)
+            throws IOException {
+        this.registration = registration.build();
+        transport = new Transport(group.credentials, "scripted-worker", 1);
+        connection =
+                ControlClient.connect(
+                        transport,
+                        InetSocketAddress.createUnresolved(
+                                "127.0.0.1", group.addresses.get(memberIndex).getWorkerPort()),
+                        new ControlTimeouts(Duration.ofMillis(200), Duration.ofSeconds(60)),
+                        this);
+    }
+
+    static Registration.Builder createRegistration(long workerId) {
+        return Registration.newBuilder()
+                .setPeer(Peer.newBuilder().setWorkerId(workerId).setHost("127.0.0.1").setPort(1))
+                .setSlotCount(2)
+                .setDiskBudgetBytes(1 << 30);
+    }
+
+    /** Returns after the leader's first message. */
+    static ScriptedWorker connectToLeader(TestGroup group, Registration.Builder registration)
+            throws Exception {
+        // This request waits for the scheduler's start.
+        group.listJobIds();
+        ScriptedWorker worker = new ScriptedWorker(group, group.findLeaderIndex(), registration);
+        TestGroup.waitUntil("the leader replies", () -> !worker.messages.isEmpty());
+        return worker;
+    }
+
+    long getLeaderEpoch() {
+        return messages.getFirst().getLeaderEpoch();
+    }
+
+    /** Writes and reports the next {@code taskCount} tasks. Part i holds the line i. */
+    void completeTasks(int taskCount) throws Exception {
+        for (int count = 0; count < taskCount; count++) {
+            TestGroup.waitUntil("a task is leased", () -> !tasks.isEmpty());
+            TaskSpec task = tasks.remove();
+            JobStart job = jobsById.get(task.getKey().getJobId());
+            Stage stage = job.getGraph().getStages(task.getKey().getStageIndex());
+            Path file =
+                    StorageUris.getPath(
+                            OutputLayout.getAttemptUri(
+                                    job.getDefinition().getOutputUri(),
+                                    task.getKey().getJobId(),
+                                    stage.getOutputName(),
+                                    stage.getFileSuffix(),
+                                    task.getKey().getPartitionIndex(),
+                                    task.getAttemptId()));
+            byte[] content = (task.getKey().getPartitionIndex() + "\n").getBytes(UTF_8);
+            Files.createDirectories(file.getParent());
+            Files.write(file, content);
+            PartitionInfo.Builder part =
+                    PartitionInfo.newBuilder()
+                            .setKey(task.getKey())
+                            .setStoredBytes(content.length)
+                            .setObjectId(task.getAttemptId());
+            WorkerEvent.Builder event =
+                    WorkerEvent.newBuilder()
+                            .setTaskSucceeded(
+                                    TaskSucceeded.newBuilder()
+                                            .setAttemptId(task.getAttemptId())
+                                            .setPartition(part));
+            connection.sendMessage(
+                    WorkerMessage.newBuilder()
+                            .setReport(WorkerReport.newBuilder().addEvents(event))
+                            .build());
+        }
+    }
+
+    @Override
+    public void onConnected(ControlConnection<WorkerMessage> opened) {
+        opened.sendMessage(WorkerMessage.newBuilder().setRegistration(registration).build());
+    }
+
+    @Override
+    public void onMessage(ControlConnection<WorkerMessage> source, LeaderMessage message) {
+        message.getStartedJobsList()
+                .forEach(job -> jobsById.put(job.getDefinition().getJobId(), job));
+        tasks.addAll(message.getTasksList());
+        messages.add(message);
+    }
+
+    @Override
+    public void onClosed(ControlConnection<WorkerMessage> closed, Throwable cause) {
+        isClosed = true;
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

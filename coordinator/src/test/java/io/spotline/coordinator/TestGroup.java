@@ -1,0 +1,306 @@
+package io.spotline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.ApiError;
+import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.message.JobList;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.storage.StorageUris;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.ratis.util.FileUtils;
+
+/** Coordinators in this process, on loopback ports and a directory store, with a REST client. */
+public final class TestGroup implements AutoCloseable {
+    static final String CLASS_NAME = "example.Job";
+    static final int SNAPSHOT_INTERVAL = 32;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    // Below the range from which Linux assigns ports to outgoing connections.
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+
+    final Path directory;
+    final Credentials credentials;
+    final List<CoordinatorAddress> addresses = new ArrayList<>();
+    final UnreliableStore store = new UnreliableStore();
+    volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
+
+    private final Coordinator[] members;
+    private final HttpClient client = HttpClient.newHttpClient();
+
+    TestGroup(Path directory, int memberCount) throws IOException {
+        this.directory = directory;
+        credentials = Credentials.createBundle(directory.resolve("credentials"));
+        members = new Coordinator[memberCount];
+        while (addresses.size() < memberCount) {
+            addresses.add(findFreeAddress());
+        }
+    }
+
+    public static CoordinatorAddress findFreeAddress() {
+        while (true) {
+            int port = NEXT_PORT.getAndAdd(CoordinatorAddress.PORT_COUNT);
+            try {
+                for (int offset = 0; offset < CoordinatorAddress.PORT_COUNT; offset++) {
+                    new ServerSocket(port + offset, 1, InetAddress.getLoopbackAddress()).close();
+                }
+                return new CoordinatorAddress("127.0.0.1", port);
+            } catch (IOException _) {
+                // Try the next ports.
+            }
+        }
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("waiting until " + description)
+                    .isNegative();
+            Thread.sleep(20);
+        }
+    }
+
+    String getStoreUri() {
+        return StorageUris.formatFileUri(directory.resolve("store"));
+    }
+
+    Path getDataDirectory(int index) {
+        return directory.resolve("member-" + index);
+    }
+
+    CoordinatorConfig createConfig(int index) {
+        return CoordinatorConfig.createDefault(
+                addresses.get(index),
+                addresses,
+                getDataDirectory(index),
+                getStoreUri(),
+                credentials.getDirectory());
+    }
+
+    void startMember(int index) throws IOException {
+        members[index] =
+                Coordinator.start(
+                        createConfig(index),
+                        new CoordinatorEnvironment(
+                                store.createClient(),
+                                config -> schedulerFactory.apply(config),
+                                SNAPSHOT_INTERVAL,
+                                List.of(Duration.ZERO, Duration.ofMillis(500))));
+    }
+
+    void startAllMembers() throws Exception {
+        for (int index = 0; index < members.length; index++) {
+            if (members[index] == null) {
+                startMember(index);
+            }
+        }
+        waitUntilAllMembersVote();
+    }
+
+    void waitUntilAllMembersVote() throws Exception {
+        waitUntil(
+                "all members vote",
+                () ->
+                        getClusterStatus().getCoordinatorsList().stream()
+                                .allMatch(
+                                        status ->
+                                                List.of("leader", "follower")
+                                                        .contains(status.getRole())));
+    }
+
+    void stopMember(int index) {
+        if (members[index] != null) {
+            members[index].close();
+            members[index] = null;
+        }
+    }
+
+    void wipeMember(int index) throws IOException {
+        stopMember(index);
+        FileUtils.deleteFully(getDataDirectory(index));
+    }
+
+    int findLeaderIndex() throws Exception {
+        return getClusterStatus().getCoordinatorsList().stream()
+                .filter(status -> status.getRole().equals("leader"))
+                .map(
+                        status ->
+                                addresses.indexOf(
+                                        CoordinatorAddress.parseAddress(status.getApiAddress())))
+                .findAny()
+                .orElseThrow();
+    }
+
+    CoordinatorStatus getHealth(int index) throws Exception {
+        return parseReply(
+                        sendRequest(index, "GET", "/health", new byte[0], ""),
+                        CoordinatorStatus.newBuilder())
+                .build();
+    }
+
+    HttpResponse<String> sendRequest(
+            int index, String method, String path, byte[] body, String token)
+            throws IOException, InterruptedException {
+        HttpRequest request =
+                HttpRequest.newBuilder(URI.create(addresses.get(index).getApiUrl() + path))
+                        .header("Authorization", "Bearer " + token)
+                        .method(method, BodyPublishers.ofByteArray(body))
+                        .timeout(TIMEOUT)
+                        .build();
+        return client.send(request, HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** Repeats the request at every member until one that leads replies. */
+    HttpResponse<String> callLeader(String method, String path, byte[] body) throws Exception {
+        AtomicReference<HttpResponse<String>> reply = new AtomicReference<>();
+        waitUntil(
+                "a leader replies to " + path,
+                () -> {
+                    for (int index = 0; index < members.length; index++) {
+                        if (members[index] != null) {
+                            reply.set(
+                                    sendRequest(
+                                            index, method, path, body, credentials.getApiToken()));
+                            if (!reply.get().body().contains("\"not_leader\"")) {
+                                return true;
+                            }
+                        }
+                    }
+                    return false;
+                });
+        return reply.get();
+    }
+
+    HttpResponse<String> callLeader(String method, String path) throws Exception {
+        return callLeader(method, path, new byte[0]);
+    }
+
+    HttpResponse<String> callLeader(String method, String path, Message body) throws Exception {
+        return callLeader(
+                method, path, JsonFormat.printer().print(body).getBytes(StandardCharsets.UTF_8));
+    }
+
+    static <B extends Message.Builder> B parseReply(HttpResponse<String> reply, B builder)
+            throws IOException {
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+        JsonFormat.parser().merge(reply.body(), builder);
+        return builder;
+    }
+
+    static ApiError parseError(HttpResponse<String> reply) throws IOException {
+        assertThat(reply.statusCode()).as(reply.body()).isGreaterThanOrEqualTo(400);
+        ApiError.Builder error = ApiError.newBuilder();
+        JsonFormat.parser().merge(reply.body(), error);
+        return error.build();
+    }
+
+    static String computeSha256(byte[] content) throws Exception {
+        return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    }
+
+    /** Uploads a jar, and returns a request for one sink stage with two tasks. */
+    SubmitRequest.Builder createRequest(String outputPath) throws Exception {
+        ByteArrayOutputStream jar = new ByteArrayOutputStream();
+        try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+            ZipEntry entry = new ZipEntry("example/Job.class");
+            entry.setTime(0);
+            zip.putNextEntry(entry);
+        }
+        String sha256 = computeSha256(jar.toByteArray());
+        assertThat(callLeader("PUT", "/v1/jars/" + sha256, jar.toByteArray()).statusCode())
+                .isEqualTo(200);
+        Stage.Builder sink =
+                Stage.newBuilder()
+                        .setName("write")
+                        .setSource(Source.newBuilder().setRangeCount(2))
+                        .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
+                        .setOutputName("rows")
+                        .setFileSuffix(".txt");
+        return SubmitRequest.newBuilder()
+                .setIdempotencyKey("key of " + outputPath)
+                .setJarSha256(sha256)
+                .setClassName(CLASS_NAME)
+                .setGraph(StageGraph.newBuilder().addStages(sink))
+                .setOutputUri(StorageUris.formatFileUri(directory.resolve(outputPath)));
+    }
+
+    HttpResponse<String> postJob(SubmitRequest.Builder request) throws Exception {
+        return callLeader("POST", "/v1/jobs", request.build());
+    }
+
+    String submitJob(SubmitRequest.Builder request) throws Exception {
+        return parseReply(postJob(request), JobReport.newBuilder()).getJobId();
+    }
+
+    String submitJob(String outputPath) throws Exception {
+        return submitJob(createRequest(outputPath));
+    }
+
+    JobReport getJob(String jobId) throws Exception {
+        return parseReply(callLeader("GET", "/v1/jobs/" + jobId), JobReport.newBuilder()).build();
+    }
+
+    JobReport waitForJobEnd(String jobId) throws Exception {
+        return parseReply(
+                        callLeader("GET", "/v1/jobs/" + jobId + "?wait_seconds=50"),
+                        JobReport.newBuilder())
+                .build();
+    }
+
+    List<String> listJobIds() throws Exception {
+        return parseReply(callLeader("GET", "/v1/jobs"), JobList.newBuilder())
+                .getJobsList()
+                .stream()
+                .map(JobReport::getJobId)
+                .toList();
+    }
+
+    ClusterStatus getClusterStatus() throws Exception {
+        return parseReply(callLeader("GET", "/v1/cluster"), ClusterStatus.newBuilder()).build();
+    }
+
+    @Override
+    public void close() {
+        for (int index = 0; index < members.length; index++) {
+            stopMember(index);
+        }
+        client.close();
+    }
+}

@@ -1,0 +1,46 @@
+package io.spotline.coordinator;
+
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StoreUnavailableException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Creates clients of the directory store that fail on demand. */
+final class UnreliableStore {
+    volatile boolean isDown;
+    volatile boolean refusesConditionalWrites;
+
+    /** The number of conditional writes that are applied and then reported as failed. */
+    final AtomicInteger lostReplyCount = new AtomicInteger();
+
+    ObjectStore createClient() {
+        ObjectStore store = ObjectStores.createDefault();
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {ObjectStore.class},
+                        (_, method, arguments) -> invokeMethod(store, method, arguments));
+    }
+
+    private Object invokeMethod(ObjectStore store, Method method, Object[] arguments)
+            throws Throwable {
+        boolean isConditionalWrite = method.getName().equals("putIfAbsent");
+        if ((isDown && arguments != null) || (refusesConditionalWrites && isConditionalWrite)) {
+            throw new StoreUnavailableException(String.valueOf(arguments[0]), null);
+        }
+        Object result;
+        try {
+            result = method.invoke(store, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+        if (isConditionalWrite
+                && lostReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+            throw new StoreUnavailableException(String.valueOf(arguments[0]), null);
+        }
+        return result;
+    }
+}

@@ -1,0 +1,227 @@
+package io.spotline.coordinator.metadata;
+
+import static io.spotline.protocol.message.RecordOutcome.RECORD_OUTCOME_ACCEPTED;
+import static io.spotline.protocol.message.RecordOutcome.RECORD_OUTCOME_DUPLICATE_KEY;
+import static io.spotline.protocol.message.RecordOutcome.RECORD_OUTCOME_OUTPUT_RESERVED;
+import static io.spotline.protocol.message.RecordOutcome.RECORD_OUTCOME_REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StateCommand;
+import io.spotline.protocol.message.StateImage;
+import io.spotline.protocol.message.StatePosition;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.message.StoredEnvelope;
+import io.spotline.protocol.message.TenureStart;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataStateTest {
+    private final MetadataState state = new MetadataState();
+
+    @Test
+    void rejectsRepeatedAndLateRecords() {
+        assertThat(completeStage(1, 0)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        submitJob(1, "a", "s3://b/out");
+        assertThat(completeStage(1, 0)).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+        assertThat(completeStage(1, 0)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        assertThat(endJob(1, JobStates.COMPLETED)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        assertThat(decideCommit(1)).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+        assertThat(decideCommit(1)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        assertThat(endJob(1, JobStates.CANCELLED)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        assertThat(endJob(1, JobStates.COMPLETED)).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+        assertThat(endJob(1, JobStates.FAILED)).isEqualTo(RECORD_OUTCOME_REJECTED);
+        assertThat(completeStage(1, 1)).isEqualTo(RECORD_OUTCOME_REJECTED);
+
+        JobMetadata job = state.findJob(1).orElseThrow();
+        assertThat(job.records()).hasSize(2);
+        assertThat(job.getSubmission().getJobSubmitted().hasGraph()).isFalse();
+    }
+
+    @Test
+    void reservesKeysAndNestedOutputs() {
+        submitJob(1, "a", "s3://b/out");
+
+        assertThat(submitJob(2, "a", "s3://b/other")).isEqualTo(RECORD_OUTCOME_DUPLICATE_KEY);
+        assertThat(submitJob(2, "", "s3://b/out/inner")).isEqualTo(RECORD_OUTCOME_OUTPUT_RESERVED);
+        assertThat(submitJob(2, "", "s3://b")).isEqualTo(RECORD_OUTCOME_OUTPUT_RESERVED);
+        assertThat(submitJob(2, "", "s3://b/out2")).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+        endJob(1, JobStates.CANCELLED);
+        assertThat(submitJob(3, "", "s3://b/out")).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+    }
+
+    @Test
+    void boundsRetainedRecords() {
+        submitJob(1, "", "s3://b/running");
+        for (long jobId = 2; jobId < 2L * MetadataState.MAX_CLEANED_JOB_COUNT; jobId++) {
+            submitJob(jobId, "key " + jobId, "s3://b/out");
+            endJob(jobId, JobStates.FAILED);
+            markCleaned(jobId);
+            applyRecord(createRecord(1).setAccounting(JobReport.getDefaultInstance()));
+            applyRecord(createRecord(0).setPriceChanged(PriceChanged.newBuilder().setPool("p")));
+            applyProposal(
+                    StateRecord.newBuilder().setRecord(createRecord(1)).setLogMessage("line"));
+        }
+
+        assertThat(state.getJobs()).hasSize(1 + MetadataState.MAX_CLEANED_JOB_COUNT);
+        assertThat(state.getClusterRecords()).hasSize(1);
+        assertThat(state.findJob(1).orElseThrow().records())
+                .hasSize(2 + RetainedJob.MAX_LOG_MESSAGE_COUNT);
+        assertThat(state.findJobByIdempotencyKey("key 2")).isEmpty();
+        assertThat(state.createImage(1).getBaseSequence()).as("changes of evicted jobs").isZero();
+    }
+
+    @Test
+    void recognizesPositionsOfItsOwnHistory() {
+        startTenure(7);
+        submitJob(1, "", "s3://b/1");
+        StatePosition earlier = state.getPosition();
+        startTenure(8);
+        submitJob(2, "", "s3://b/2");
+
+        assertThat(state.containsPosition(earlier)).isTrue();
+        assertThat(state.containsPosition(earlier.toBuilder().setSequence(2).build())).isFalse();
+        assertThat(state.containsPosition(earlier.toBuilder().setTenureId(9).build())).isFalse();
+    }
+
+    @Test
+    void replaysRandomHistoryFromDecisionLog(@TempDir Path directory) throws IOException {
+        Random random = new Random(1);
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            DecisionLog log =
+                    new DecisionLog(store, new StoreLayout(StorageUris.formatFileUri(directory)));
+            NumberedEntry last = DecisionLog.START;
+            for (int entryIndex = 0; entryIndex < DecisionLog.MAX_DELTA_COUNT + 20; entryIndex++) {
+                for (int count = random.nextInt(20); count > 0; count--) {
+                    applyRandomRecord(random, 1 + entryIndex / 4 + random.nextInt(4));
+                }
+                last = DecisionLog.createNextEntry(last, 0, state);
+                assertThat(log.appendEntry(last)).isTrue();
+                if (entryIndex % 10 == 0) {
+                    assertThat(log.readLastEntry(random.nextInt(200))).isEqualTo(last);
+                    assertThat(log.replayEntries(last)).isEqualTo(state.createImage(0));
+                }
+            }
+            assertThat(last.entry().getFullEntryNumber())
+                    .isGreaterThan(DecisionLog.MAX_DELTA_COUNT);
+
+            assertThat(log.fenceGroup()).isEqualTo(1);
+            assertThat(log.appendEntry(DecisionLog.createNextEntry(last, 0, state))).isFalse();
+            assertThat(log.replayEntries(log.readLastEntry(0))).isEqualTo(state.createImage(0));
+        }
+    }
+
+    @Test
+    void refusesNewerAndCorruptFormats() throws IOException {
+        submitJob(1, "", "s3://b/out");
+        byte[] bytes = StoredFormat.encodeMessage(state.createImage(0));
+        byte[] newer =
+                StoredEnvelope.parseFrom(bytes).toBuilder()
+                        .setFormatVersion(StoredFormat.FORMAT_VERSION + 1)
+                        .build()
+                        .toByteArray();
+        bytes[bytes.length - 1] ^= 1;
+
+        assertThatThrownBy(() -> StoredFormat.decodeMessage(newer, StateImage.parser(), "snapshot"))
+                .hasMessageContaining("snapshot has format version 2");
+        assertThatThrownBy(() -> StoredFormat.decodeMessage(bytes, StateImage.parser(), "snapshot"))
+                .hasMessageContaining("snapshot is corrupt");
+    }
+
+    private void applyRandomRecord(Random random, long jobId) {
+        switch (random.nextInt(12)) {
+            case 0, 1 -> submitJob(jobId, "key " + jobId, "s3://b/" + random.nextInt(5));
+            case 2 -> decideCommit(jobId);
+            case 3 ->
+                    endJob(jobId, random.nextBoolean() ? JobStates.COMPLETED : JobStates.CANCELLED);
+            case 4 -> markCleaned(jobId);
+            case 5 ->
+                    applyRecord(
+                            createRecord(jobId)
+                                    .setAccounting(
+                                            JobReport.newBuilder()
+                                                    .setWallSeconds(random.nextDouble())));
+            case 6 ->
+                    applyRecord(
+                            createRecord(0)
+                                    .setPriceChanged(
+                                            PriceChanged.newBuilder()
+                                                    .setPool("p" + random.nextInt(3))));
+            case 7 ->
+                    applyProposal(
+                            StateRecord.newBuilder()
+                                    .setRecord(createRecord(jobId))
+                                    .setLogMessage("line"));
+            default -> completeStage(jobId, random.nextInt(5));
+        }
+    }
+
+    private void startTenure(long tenureId) {
+        state.applyCommand(
+                StateCommand.newBuilder()
+                        .setTenureStart(TenureStart.newBuilder().setTenureId(tenureId))
+                        .build());
+    }
+
+    private RecordOutcome submitJob(long jobId, String key, String outputUri) {
+        return applyRecord(
+                createRecord(jobId)
+                        .setJobSubmitted(
+                                JobSubmitted.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setGraph(StageGraph.getDefaultInstance())
+                                        .setDefinition(
+                                                JobDefinition.newBuilder()
+                                                        .setOutputUri(outputUri))));
+    }
+
+    private RecordOutcome completeStage(long jobId, int stageIndex) {
+        return applyRecord(
+                createRecord(jobId)
+                        .setStageCompleted(StageCompleted.newBuilder().setStageIndex(stageIndex)));
+    }
+
+    private RecordOutcome decideCommit(long jobId) {
+        return applyRecord(
+                createRecord(jobId).setCommitDecided(CommitDecided.getDefaultInstance()));
+    }
+
+    private RecordOutcome endJob(long jobId, String jobState) {
+        return applyRecord(
+                createRecord(jobId).setJobEnded(JobReport.newBuilder().setState(jobState)));
+    }
+
+    private void markCleaned(long jobId) {
+        applyProposal(StateRecord.newBuilder().setRecord(createRecord(jobId)).setCleaned(true));
+    }
+
+    private static MetadataRecord.Builder createRecord(long jobId) {
+        return MetadataRecord.newBuilder().setJobId(jobId);
+    }
+
+    private RecordOutcome applyRecord(MetadataRecord.Builder record) {
+        return applyProposal(StateRecord.newBuilder().setRecord(record));
+    }
+
+    private RecordOutcome applyProposal(StateRecord.Builder proposal) {
+        return state.applyCommand(StateCommand.newBuilder().addRecords(proposal).build())
+                .getOutcomes(0);
+    }
+}
