@@ -22,8 +22,12 @@ from spotline_runs import start_spotline
 
 # The larger sort input is 4 GB, 3.3 times the heap of this whole fleet.
 SMALL_MEMORY_FLEET = Fleet(worker_count=2, core_count=4, heap_mb=600)
-# No suite job caches data, so waiting for locality would only leave cores idle.
-SPARK_PROPERTIES = {"spark.locality.wait": "0ms"}
+SPARK_PROPERTIES = {
+    # No suite job caches data, so waiting for locality would only leave cores idle.
+    "spark.locality.wait": "0ms",
+    # An inferred null check on a join key would parse that key a second time.
+    "spark.sql.constraintPropagation.enabled": "false",
+}
 
 
 @dataclass(frozen=True)

@@ -15,8 +15,8 @@ import scala.Tuple2;
  */
 final class SuiteJobs {
     private static final int ROUND_COUNT = 100;
-    private static final String FIRST_FIELD = "long(substring_index(value, '\\t', 1))";
-    private static final String LAST_FIELD = "long(substring_index(value, '\\t', -1))";
+    private static final String FIRST_FIELD = "bigint(substring_index(value, '\\t', 1))";
+    private static final String LAST_FIELD = "bigint(substring_index(value, '\\t', -1))";
 
     private final SparkSession spark;
     private final String inputUri;
@@ -64,12 +64,9 @@ final class SuiteJobs {
                 .text(inputUri + "/products")
                 .selectExpr(
                         FIRST_FIELD + " AS id",
-                        "long(substring_index(substring_index(value, '\\t', 2), '\\t', -1)) AS category",
+                        "bigint(substring_index(substring_index(value, '\\t', 2), '\\t', -1)) AS category",
                         LAST_FIELD + " AS price")
                 .createOrReplaceTempView("products");
-        // Without it, Spark pushes inferred null checks below the projections and parses keys
-        // twice.
-        spark.conf().set("spark.sql.constraintPropagation.enabled", false);
         return sortSmallResult(
                 spark.sql(
                         """

@@ -38,6 +38,7 @@ final class Coverage {
                             emitWindows(reads.pair(), reads.firstMate(), output);
                             emitWindows(reads.pair(), reads.secondMate(), output);
                         })
+                .named("39 read_windows")
                 .keyByLong(WindowCoverage::key)
                 .reduceByKey(WindowCoverage::addCoverage)
                 .named("39 window_coverage")

@@ -65,6 +65,7 @@ final class Genotyping {
     static Dataset<Genotype> callGenotypes(Dataset<ObservedFragment> fragments) {
         return fragments
                 .flatMap(Observation.class, Genotyping::emitObservations)
+                .named("31 pileups")
                 .keyByLong(Observation::siteKey)
                 .aggregateByKey(
                         Pileup.class,

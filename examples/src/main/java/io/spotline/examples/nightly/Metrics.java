@@ -37,6 +37,7 @@ final class Metrics {
                 .union(noisyCycles.map(Metric.class, Metrics::countNoisyCycle))
                 .union(genotypes.map(Metric.class, Metrics::countGenotype))
                 .union(phases.map(Metric.class, Metrics::countPhase))
+                .named("44 metric_rows")
                 .keyBy(MetricKey.class, Metric::key)
                 .reduceByKey((left, right) -> new Metric(left.key(), left.value() + right.value()))
                 .filter(metric -> metric.value() != 0)
@@ -47,8 +48,8 @@ final class Metrics {
         metrics.keyByLong(metric -> metric.key().sample())
                 .join(samples, NamedMetric.class, Metrics::addSampleName)
                 .sortBy(MetricKey.class, NamedMetric::key)
-                .map(MetricRow.class, NamedMetric::row)
                 .named("45 metrics")
+                .map(MetricRow.class, NamedMetric::row)
                 .writeTsv("metrics");
     }
 

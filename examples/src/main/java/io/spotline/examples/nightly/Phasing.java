@@ -104,8 +104,8 @@ final class Phasing {
                         Phasing::tagFragment)
                 .named("36-37 tagged_fragments")
                 .sortByLong(fragment -> fragment.summary().getSortKey())
-                .map(FragmentRow.class, Phasing::createRow)
                 .named("38 fragments")
+                .map(FragmentRow.class, Phasing::createRow)
                 .writeTsv("fragments");
     }
 

@@ -76,6 +76,7 @@ final class SiteDiscovery {
                 .named("25 novel_mismatches")
                 .keyByLong(Mismatch::cycleKey)
                 .countByKey(CycleCount.class, CycleCount::new)
+                .named("26 cycle_counts")
                 .keyByLong(cycle -> cycle.cycleKey() >> 8)
                 .groupByKey(
                         CycleCount.class, (_, cycles, output) -> emitNoisyCycles(cycles, output))
