@@ -23,6 +23,8 @@ public final class BucketBuffer {
     private static final int MAX_PAGE_BYTES = 4096 - 64;
     private static final int MIN_PAGE_BYTES = 64;
     private static final int PAGE_OVERHEAD_BYTES = 32;
+    private static final int STAGING_BYTES = 16 << 10;
+    private static final int MAX_STAGED_COUNT = 512;
     private static final BufferPool<byte[]> CHUNK_POOL =
             new BufferPool<>(() -> new byte[CHUNK_BYTES]);
     private static final Page NO_PAGE = new Page(new byte[0], 0, 0);
@@ -49,6 +51,11 @@ public final class BucketBuffer {
     private final @Nullable Page[] firstPages;
     private final Page[] lastPages;
     private final List<byte[]> chunks = new ArrayList<>();
+    private final byte[] staging = new byte[STAGING_BYTES];
+    private final int[] stagedBuckets = new int[MAX_STAGED_COUNT];
+    private final int[] stagedLengths = new int[MAX_STAGED_COUNT];
+    private int stagedCount;
+    private int stagedBytes;
     private int chunkIndex;
     private int chunkPosition;
     private long allocatedBytes;
@@ -77,17 +84,46 @@ public final class BucketBuffer {
     }
 
     public void appendRecord(int bucketIndex, byte[] source, int offset, int length) {
+        recordCount++;
+        if (stagedCount == MAX_STAGED_COUNT || length > STAGING_BYTES - stagedBytes) {
+            scatterStagedRecords();
+            if (length > STAGING_BYTES) {
+                copyToPage(bucketIndex, source, offset, length);
+                return;
+            }
+        }
+        System.arraycopy(source, offset, staging, stagedBytes, length);
+        stagedBytes += length;
+        stagedBuckets[stagedCount] = bucketIndex;
+        stagedLengths[stagedCount++] = length;
+    }
+
+    /**
+     * Copying a record that was just encoded waits for all earlier stores. If those went to pages,
+     * each record would wait for the previous one's cache miss; in this loop the misses overlap.
+     */
+    private void scatterStagedRecords() {
+        int offset = 0;
+        for (int index = 0; index < stagedCount; index++) {
+            copyToPage(stagedBuckets[index], staging, offset, stagedLengths[index]);
+            offset += stagedLengths[index];
+        }
+        stagedCount = 0;
+        stagedBytes = 0;
+    }
+
+    private void copyToPage(int bucketIndex, byte[] source, int offset, int length) {
         Page page = lastPages[bucketIndex];
         if (length > page.endOffset - page.position) {
             page = addPage(bucketIndex, length);
         }
         System.arraycopy(source, offset, page.chunk, page.position, length);
         page.position += length;
-        recordCount++;
     }
 
     /** Writes the spilled runs and the remaining pages of each bucket, and finishes the file. */
     public PartitionFile writeBuckets(PartitionWriter writer) throws IOException {
+        scatterStagedRecords();
         List<SegmentReader> runs = spillFile == null ? List.of() : spillFile.openRuns();
         byte[] block = new byte[0];
         for (int bucketIndex = 0; bucketIndex < firstPages.length; bucketIndex++) {
