@@ -72,9 +72,12 @@ final class Reaper implements AutoCloseable {
 
     /** Returns once the directories are deleted. */
     @Override
-    public synchronized void close() throws IOException {
-        closed = true;
-        input.close();
+    public void close() throws IOException {
+        synchronized (this) {
+            closed = true;
+            input.close();
+        }
+        // Without the lock: onExit shares a thread pool with the callers of removeProcess.
         process.onExit().join();
     }
 }

@@ -56,9 +56,9 @@ final class DemoRun {
     private static final Duration STORE_LATENCY = Duration.ofMillis(100);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
 
-    // Garbage collection and scheduling delays do not shrink with the time scale.
+    // Garbage collection and scheduling delays do not shrink with the time scale. The election
+    // timeout is not scaled at all: a vote waits for an fsync on the disk that the workers share.
     private static final Duration MIN_WORKER_TIMEOUT = Duration.ofMillis(1500);
-    private static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(300);
 
     // The default time scale maps a rough estimate of the job's duration to a failure-free night.
     private static final double NIGHT_SECONDS = 9000;
@@ -211,12 +211,8 @@ final class DemoRun {
         if (getTotalCoreCount() + SERVICE_CORE_COUNT <= MACHINE_CORE_COUNT) {
             Duration workerTimeout =
                     scaleTimeout(CoordinatorConfig.DEFAULT_WORKER_TIMEOUT, MIN_WORKER_TIMEOUT);
-            Duration electionTimeout =
-                    scaleTimeout(CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT, MIN_ELECTION_TIMEOUT);
             config.addCoordinatorArgument(
                             "--worker-timeout=" + Formats.formatDuration(workerTimeout))
-                    .addCoordinatorArgument(
-                            "--election-timeout=" + Formats.formatDuration(electionTimeout))
                     .setDefaultWorkerArgument("--leader-timeout", workerTimeout)
                     .setDefaultWorkerArgument("--peer-timeout", workerTimeout);
         }
