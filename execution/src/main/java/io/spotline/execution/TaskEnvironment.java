@@ -39,6 +39,7 @@ public interface TaskEnvironment {
         return Objects.requireNonNull(getScratchDirectory().toAbsolutePath().getParent());
     }
 
+    /** Returns the output path. For a partition file, it can hold stale bytes of any length. */
     Path getOutputFile();
 
     /**

@@ -1,7 +1,6 @@
 package io.spotline.execution.partition;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
@@ -32,7 +31,8 @@ public final class PartitionWriter implements Closeable {
                             .formatted(bucketCount, PartitionFile.MAX_BUCKET_COUNT));
         }
         bucketOffsets = new long[bucketCount + 2];
-        channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+        // Overwriting the cached pages of a recycled file is much cheaper than allocating new ones.
+        channel = FileChannel.open(file, CREATE, WRITE);
         blockWriter = new BlockWriter(channel, compression, TARGET_BLOCK_BYTES);
     }
 
@@ -67,6 +67,7 @@ public final class PartitionWriter implements Closeable {
         while (trailer.hasRemaining()) {
             channel.write(trailer);
         }
+        channel.truncate(channel.position());
         return file;
     }
 

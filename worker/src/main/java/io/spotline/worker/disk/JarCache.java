@@ -63,7 +63,7 @@ public final class JarCache {
         if (cachedFile == null) {
             return null;
         }
-        OpenFile file = new OpenFile(cachedFile);
+        OpenFile file = new OpenFile(cachedFile, null);
         return new FileSlice(file, sha256.hashCode(), 0, file.getSize());
     }
 }

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -17,9 +18,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class OpenFile extends AbstractReferenceCounted {
     private final FileChannel channel;
+    private final @Nullable SharedFile sharedFile;
 
-    OpenFile(Path file) throws IOException {
+    /** On success, takes over one reference to {@code sharedFile}, which is {@code file}. */
+    OpenFile(Path file, @Nullable SharedFile sharedFile) throws IOException {
         channel = FileChannel.open(file);
+        this.sharedFile = sharedFile;
     }
 
     long getSize() throws IOException {
@@ -37,6 +41,10 @@ public final class OpenFile extends AbstractReferenceCounted {
     }
 
     MemorySegment mapRange(long offset, long length, Arena arena) throws IOException {
+        if (sharedFile != null) {
+            // The mapping outlives this descriptor and its reference.
+            sharedFile.preventRecycling();
+        }
         return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena);
     }
 
@@ -46,6 +54,9 @@ public final class OpenFile extends AbstractReferenceCounted {
             channel.close();
         } catch (IOException e) {
             LoggerFactory.getLogger(OpenFile.class).warn("Cannot close a file", e);
+        }
+        if (sharedFile != null) {
+            sharedFile.releaseFile();
         }
     }
 

@@ -28,13 +28,16 @@ final class OpenFileCache {
         return entry;
     }
 
-    /** Opens and caches {@code partition}. The caller must release the entry's file. */
+    /**
+     * Opens and caches {@code partition}. On success, takes over the caller's reference to it, and
+     * the caller must release the entry's file.
+     */
     Entry loadEntry(StoredPartition partition) throws IOException {
         PartitionFile index = partition.readIndex();
-        Entry entry = new Entry(new OpenFile(partition.file()), index);
+        Entry entry = new Entry(new OpenFile(partition.getPath(), partition.getFile()), index);
         entry.file().retain();
         synchronized (this) {
-            releaseEntry(entriesByFileId.put(partition.fileId(), entry));
+            releaseEntry(entriesByFileId.put(partition.getFileId(), entry));
             indexBytes += entry.getIndexBytes();
             while (entriesByFileId.size() > MAX_FILE_COUNT || indexBytes > MAX_INDEX_BYTES) {
                 releaseEntry(entriesByFileId.pollFirstEntry().getValue());

@@ -13,8 +13,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +37,9 @@ public final class PartitionStore implements AutoCloseable {
     private final Map<PartitionId, PartitionInfo> sinkParts = new HashMap<>();
     private final Set<Long> verifyingFileIds = ConcurrentHashMap.newKeySet();
     private final OpenFileCache openFiles = new OpenFileCache();
-    private long usedBytes;
+    private final Map<PartitionId, Long> lastFileBytesByStage = new ConcurrentHashMap<>();
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final FileRecycler recycler;
 
     public PartitionStore(
             WorkerLoop loop, EventSink events, DataDirectory directory, long budgetBytes) {
@@ -43,10 +47,19 @@ public final class PartitionStore implements AutoCloseable {
         this.events = events;
         this.directory = directory;
         this.budgetBytes = budgetBytes;
+        recycler = new FileRecycler(loop, directory, () -> budgetBytes - usedBytes.get());
     }
 
     public Path allocateFile(PartitionId id) {
         return directory.allocatePath(id.toString(), ".partition");
+    }
+
+    /**
+     * May put a recycled file at {@code file}, which the writer must overwrite and then truncate.
+     * Can block.
+     */
+    public void prepareFile(PartitionId id, Path file) {
+        recycler.reuseFile(file, lastFileBytesByStage.getOrDefault(getStageId(id), 0L));
     }
 
     public long getBudgetBytes() {
@@ -55,14 +68,14 @@ public final class PartitionStore implements AutoCloseable {
 
     public List<PartitionInfo> listPartitions() {
         List<PartitionInfo> inventory = new ArrayList<>(sinkParts.values());
-        partitions.values().forEach(partition -> inventory.add(partition.info()));
+        partitions.values().forEach(partition -> inventory.add(partition.getInfo()));
         return inventory;
     }
 
     /** Returns the partition if this worker has it with {@code digest}. */
     public @Nullable StoredPartition findPartition(PartitionId id, long digest) {
         StoredPartition partition = partitions.get(id);
-        if (partition == null || partition.info().getDigest() == digest) {
+        if (partition == null || partition.getInfo().getDigest() == digest) {
             return partition;
         }
         // Readers get their digests from the leader, so no one will ever read this file.
@@ -70,26 +83,40 @@ public final class PartitionStore implements AutoCloseable {
         return null;
     }
 
+    /** Like {@link #findPartition}, with a reference that keeps the file until it is released. */
+    public @Nullable StoredPartition acquirePartition(PartitionId id, long digest) {
+        StoredPartition partition = findPartition(id, digest);
+        return partition != null && partition.getFile().tryRetain() ? partition : null;
+    }
+
     /**
-     * Takes ownership of the file. If the inventory already has the partition, readers keep the
+     * Takes ownership of {@code file}. If the inventory already has the partition, readers keep the
      * existing file and the new one is deleted.
      *
+     * @param fileId the id of the attempt or transfer that wrote {@code file}
      * @throws IOException after deleting the file, if it exceeds the disk budget
      */
-    public void addPartition(StoredPartition partition) throws IOException {
+    public void addPartition(PartitionInfo info, long fileId, Path file) throws IOException {
+        long storedBytes = info.getStoredBytes();
+        StoredPartition partition =
+                new StoredPartition(info, fileId, new SharedFile(file, storedBytes, recycler));
         if (partitions.containsKey(partition.getId())) {
             deleteFiles(List.of(partition));
             return;
         }
-        long storedBytes = partition.info().getStoredBytes();
-        if (usedBytes + storedBytes > budgetBytes) {
+        if (usedBytes.get() + storedBytes > budgetBytes) {
             deleteFiles(List.of(partition));
             throw new IOException(
                     "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d"
-                            .formatted(storedBytes, usedBytes, budgetBytes));
+                            .formatted(storedBytes, usedBytes.get(), budgetBytes));
         }
-        usedBytes += storedBytes;
+        usedBytes.addAndGet(storedBytes);
         partitions.put(partition.getId(), partition);
+        lastFileBytesByStage.put(getStageId(partition.getId()), storedBytes);
+    }
+
+    private static PartitionId getStageId(PartitionId id) {
+        return new PartitionId(id.jobId(), id.stageIndex(), 0);
     }
 
     public void addSinkPart(PartitionInfo part) {
@@ -100,10 +127,8 @@ public final class PartitionStore implements AutoCloseable {
     public void recordObjectId(PartitionInfo info) {
         PartitionId id = PartitionId.fromKey(info.getKey());
         StoredPartition partition = partitions.get(id);
-        if (partition != null && partition.info().getDigest() == info.getDigest()) {
-            PartitionInfo uploaded =
-                    partition.info().toBuilder().setObjectId(info.getObjectId()).build();
-            partitions.put(id, new StoredPartition(uploaded, partition.fileId(), partition.file()));
+        if (partition != null && partition.getInfo().getDigest() == info.getDigest()) {
+            partition.setObjectId(info.getObjectId());
         }
     }
 
@@ -113,7 +138,7 @@ public final class PartitionStore implements AutoCloseable {
             sinkParts.remove(id);
             StoredPartition partition = partitions.remove(id);
             if (partition != null) {
-                usedBytes -= partition.info().getStoredBytes();
+                usedBytes.addAndGet(-partition.getInfo().getStoredBytes());
                 deleted.add(partition);
             }
         }
@@ -124,15 +149,22 @@ public final class PartitionStore implements AutoCloseable {
 
     public void deleteJob(long jobId) {
         sinkParts.keySet().removeIf(id -> id.jobId() == jobId);
-        deletePartitions(partitions.keySet().stream().filter(id -> id.jobId() == jobId).toList());
+        lastFileBytesByStage.keySet().removeIf(id -> id.jobId() == jobId);
+        List<PartitionId> ids =
+                partitions.keySet().stream().filter(id -> id.jobId() == jobId).toList();
+        for (PartitionId id : ids) {
+            Objects.requireNonNull(partitions.get(id)).getFile().preventRecycling();
+        }
+        deletePartitions(ids);
+        loop.runBlocking(recycler::deleteAllFiles);
     }
 
     private void deleteFiles(List<StoredPartition> deleted) {
         loop.runBlocking(
                 () -> {
                     for (StoredPartition partition : deleted) {
-                        openFiles.removeEntry(partition.fileId());
-                        DataDirectory.deleteTree(partition.file());
+                        openFiles.removeEntry(partition.getFileId());
+                        partition.releasePartition();
                     }
                 });
     }
@@ -160,22 +192,27 @@ public final class PartitionStore implements AutoCloseable {
             reportIfAbsent(id);
             return null;
         }
-        OpenFileCache.Entry entry = openFiles.acquireEntry(partition.fileId());
+        OpenFileCache.Entry entry = openFiles.acquireEntry(partition.getFileId());
         if (entry == null) {
+            if (!partition.getFile().tryRetain()) {
+                return null;
+            }
             try {
                 entry = openFiles.loadEntry(partition);
             } catch (IOException _) {
+                partition.releasePartition();
                 startVerification(id, digest);
                 return null;
             }
             if (!isInInventory(partition)) {
                 // A concurrent deletion missed the descriptor, which would pin the disk space.
-                openFiles.removeEntry(partition.fileId());
+                openFiles.removeEntry(partition.getFileId());
             }
         }
         try {
             PartitionFile.ByteRange range = rangeSelector.apply(entry.index());
-            return new FileSlice(entry.file(), partition.fileId(), range.offset(), range.length());
+            return new FileSlice(
+                    entry.file(), partition.getFileId(), range.offset(), range.length());
         } catch (RuntimeException e) {
             entry.file().release();
             throw e;
@@ -187,17 +224,25 @@ public final class PartitionStore implements AutoCloseable {
      */
     public void startVerification(PartitionId id, long digest) {
         StoredPartition partition = findPartition(id, digest);
-        if (partition != null && verifyingFileIds.add(partition.fileId())) {
+        if (partition != null && verifyingFileIds.add(partition.getFileId())) {
             loop.runBlocking(
-                    () -> verifyPartition(partition),
-                    _ -> verifyingFileIds.remove(partition.fileId()));
+                    () -> {
+                        if (partition.getFile().tryRetain()) {
+                            verifyPartition(partition);
+                            partition.releasePartition();
+                        }
+                        loop.postAction(() -> verifyingFileIds.remove(partition.getFileId()));
+                    });
         }
     }
 
-    /** Reads the whole file. If it is bad or missing, drops it, reports that and returns false. */
+    /**
+     * Reads the whole file, to which the caller holds a reference. If it is bad or missing, drops
+     * it, reports that and returns false.
+     */
     public boolean verifyPartition(StoredPartition partition) {
         try {
-            StoredPartition.verifyFile(partition.file(), partition.info().getDigest());
+            StoredPartition.verifyFile(partition.getPath(), partition.getInfo().getDigest());
             return true;
         } catch (ClosedByInterruptException _) {
             return false;
@@ -225,15 +270,16 @@ public final class PartitionStore implements AutoCloseable {
     private void dropPartition(StoredPartition partition, String reason) {
         if (isInInventory(partition)) {
             LOG.warn("Dropping corrupt partition {}: {}", partition.getId(), reason);
+            partition.getFile().preventRecycling();
             deletePartitions(List.of(partition.getId()));
             events.reportEvent(
-                    WorkerEvent.newBuilder().setCorruptPartition(partition.info().getKey()));
+                    WorkerEvent.newBuilder().setCorruptPartition(partition.getInfo().getKey()));
         }
     }
 
     private boolean isInInventory(StoredPartition partition) {
         StoredPartition current = partitions.get(partition.getId());
-        return current != null && current.fileId() == partition.fileId();
+        return current != null && current.getFileId() == partition.getFileId();
     }
 
     @Override

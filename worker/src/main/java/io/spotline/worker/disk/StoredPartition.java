@@ -7,14 +7,47 @@ import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/**
- * A partition file in the inventory.
- *
- * @param fileId the id of the attempt or transfer that wrote {@code file}
- */
-public record StoredPartition(PartitionInfo info, long fileId, Path file) {
-    public PartitionId getId() {
+/** A partition file in the inventory. */
+public final class StoredPartition {
+    private final long fileId;
+    private final SharedFile file;
+    private volatile PartitionInfo info;
+
+    /** {@code fileId} is the id of the attempt or transfer that wrote {@code file}. */
+    StoredPartition(PartitionInfo info, long fileId, SharedFile file) {
+        this.info = info;
+        this.fileId = fileId;
+        this.file = file;
+    }
+
+    public PartitionInfo getInfo() {
+        return info;
+    }
+
+    /** Returns the path, which is valid while the caller holds a reference. */
+    public Path getPath() {
+        return file.getPath();
+    }
+
+    /** Drops the reference from {@link PartitionStore#acquirePartition}. Can block. */
+    public void releasePartition() {
+        file.releaseFile();
+    }
+
+    PartitionId getId() {
         return PartitionId.fromKey(info.getKey());
+    }
+
+    long getFileId() {
+        return fileId;
+    }
+
+    SharedFile getFile() {
+        return file;
+    }
+
+    void setObjectId(long objectId) {
+        info = info.toBuilder().setObjectId(objectId).build();
     }
 
     /** Verifies every checksum of {@code file} and its digest. */
@@ -23,7 +56,7 @@ public record StoredPartition(PartitionInfo info, long fileId, Path file) {
     }
 
     PartitionFile readIndex() throws IOException {
-        return readFile(file, info.getDigest(), false);
+        return readFile(getPath(), info.getDigest(), false);
     }
 
     private static PartitionFile readFile(Path file, long expectedDigest, boolean verifiesBlocks)

@@ -149,7 +149,8 @@ final class ResponseEncoder {
         if (request.getKind() == ReadKind.READ_KIND_WHOLE_FILE && !chunks.isEmpty()) {
             StoredPartition partition =
                     partitions.findPartition(getPartitionId(request, 0), request.getDigests(0));
-            response.setComputeMicros(partition == null ? 0 : partition.info().getComputeMicros());
+            response.setComputeMicros(
+                    partition == null ? 0 : partition.getInfo().getComputeMicros());
         }
         return response.build();
     }

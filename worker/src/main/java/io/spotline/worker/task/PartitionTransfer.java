@@ -54,7 +54,7 @@ final class PartitionTransfer {
 
     void startTransfer(Runnable finishListener) {
         // Looking the partition up here orders it before the leader's later deletions.
-        StoredPartition existing = partitions.findPartition(id, transfer.getDigest());
+        StoredPartition existing = partitions.acquirePartition(id, transfer.getDigest());
         if (existing == null && transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
             partitions.reportIfAbsent(id);
         }
@@ -76,7 +76,7 @@ final class PartitionTransfer {
             boolean isValid = existing != null && partitions.verifyPartition(existing);
             if (transfer.getKind() != TransferKind.TRANSFER_KIND_UPLOAD) {
                 return existing != null && isValid
-                        ? createSuccess(existing.info(), null)
+                        ? createSuccess(existing.getInfo(), null)
                         : downloadPartition();
             }
             return existing != null && isValid
@@ -90,6 +90,10 @@ final class PartitionTransfer {
                     isSourceInvalid(e)
                             ? TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
                             : TransferOutcome.TRANSFER_OUTCOME_FAILED);
+        } finally {
+            if (existing != null) {
+                existing.releasePartition();
+            }
         }
     }
 
@@ -106,11 +110,12 @@ final class PartitionTransfer {
         services.store()
                 .callOnce(
                         store -> {
-                            store.putFile(uri, partition.file());
+                            store.putFile(uri, partition.getPath());
                             return uri;
                         });
         return createSuccess(
-                partition.info().toBuilder().setObjectId(transfer.getTransferId()).build(), null);
+                partition.getInfo().toBuilder().setObjectId(transfer.getTransferId()).build(),
+                null);
     }
 
     private Result downloadPartition() throws IOException {
@@ -145,6 +150,7 @@ final class PartitionTransfer {
     }
 
     private long copyFromPeer(Path file) throws IOException {
+        partitions.prepareFile(id, file);
         return services.createDownloader()
                 .downloadPartition(transfer.getSource(), id, transfer.getDigest(), file);
     }
@@ -205,9 +211,7 @@ final class PartitionTransfer {
         }
         try {
             if (result.newFile() != null) {
-                partitions.addPartition(
-                        new StoredPartition(
-                                result.info(), transfer.getTransferId(), result.newFile()));
+                partitions.addPartition(result.info(), transfer.getTransferId(), result.newFile());
             }
         } catch (IOException e) {
             LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.getMessage());

@@ -17,7 +17,6 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
-import io.spotline.worker.disk.StoredPartition;
 import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.MemoryPool;
 import java.io.IOException;
@@ -179,6 +178,9 @@ final class TaskAttempt {
                 () ->
                         reportEvent(
                                 WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId())));
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
+            partitions.prepareFile(PartitionId.fromKey(spec.getKey()), outputFile);
+        }
         Outcome<PartitionInfo> outcome =
                 cancellation.runInterruptibly(
                         () -> Outcome.captureOutcome(() -> environment.runTask(code, spec)));
@@ -239,7 +241,7 @@ final class TaskAttempt {
             if (phase == Phase.UPLOADING) {
                 partitions.addSinkPart(info);
             } else {
-                partitions.addPartition(new StoredPartition(info, spec.getAttemptId(), outputFile));
+                partitions.addPartition(info, spec.getAttemptId(), outputFile);
             }
         } catch (IOException e) {
             failAttempt(TaskFailures.classifyException(e));

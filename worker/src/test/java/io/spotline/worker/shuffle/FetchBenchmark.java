@@ -16,7 +16,6 @@ import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
-import io.spotline.worker.disk.StoredPartition;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -103,7 +102,7 @@ final class FetchBenchmark {
                             .setKey(id.toKey())
                             .setDigest(index.getDigest())
                             .build();
-            holder.addPartition(new StoredPartition(info, partitionIndex + 1, file));
+            holder.addPartition(info, partitionIndex + 1, file);
             return index.getDigest();
         }
     }
