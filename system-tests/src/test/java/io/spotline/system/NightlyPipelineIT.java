@@ -49,6 +49,8 @@ class NightlyPipelineIT {
                         "saved_checkpoint_count");
         assertThat(directory.resolve("history.json")).content().contains("observed_seconds");
         assertThat(directory.resolve("work")).isEmptyDirectory();
+        assertThat(directory.resolve("output").toFile().list())
+                .containsExactlyInAnyOrder("coverage", "fragments", "metrics", "variants");
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputReader;
 import io.spotline.testbed.chaos.ChaosDriver;
 import io.spotline.testbed.chaos.ReplayConfig;
@@ -167,6 +168,8 @@ final class DemoRun {
         try (ObjectStore store = ObjectStores.createStore(cluster.getS3Config())) {
             new OutputReader(store).downloadOutput(OUTPUT_URI, directory);
         }
+        // The manifest names the commit, so it would make the directories of two runs differ.
+        Files.delete(directory.resolve(OutputLayout.MANIFEST_NAME));
         return directory;
     }
 
