@@ -211,7 +211,8 @@ final class SimulatedWorker {
     /** Reconnects after a random delay, unless {@code closedConnection} was already replaced. */
     void handleClosure(Connection closedConnection) {
         scheduleAfter(
-                Math.max(cluster.control.electionSeconds(), cluster.control.quantumSeconds()) * cluster.random.nextDouble(0.1, 1),
+                Math.max(cluster.control.electionSeconds(), cluster.control.quantumSeconds())
+                        * cluster.random.nextDouble(0.1, 1),
                 () -> {
                     if (closedConnection.equals(connection)) {
                         connectToLeader();
