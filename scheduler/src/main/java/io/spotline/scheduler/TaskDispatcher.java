@@ -42,11 +42,12 @@ final class TaskDispatcher {
     void dispatchTasks(List<JobRun> jobs) {
         List<JobCursor> cursors = new ArrayList<>();
         jobs.forEach(job -> cursors.add(new JobCursor(job)));
+        boolean isContended = cursors.stream().filter(cursor -> cursor.stage != null).count() > 1;
         while (!cursors.isEmpty()) {
             JobCursor cursor =
                     Collections.min(
                             cursors, Comparator.comparingInt(candidate -> candidate.job.load));
-            if (!cursor.leaseNextTask()) {
+            if (!cursor.leaseNextTask(isContended)) {
                 cursors.remove(cursor);
             }
         }
@@ -79,7 +80,7 @@ final class TaskDispatcher {
             runnableCount = nextStage == null ? 0 : nextStage.runnableRanks.cardinality();
         }
 
-        boolean leaseNextTask() {
+        boolean leaseNextTask(boolean isContended) {
             for (StageRun current;
                     (current = stage) != null;
                     enterStage(job.runnableStages.higher(current))) {
@@ -89,11 +90,14 @@ final class TaskDispatcher {
                 } else if (!current.isWideInputMissing()
                         && !CheckpointPolicy.isWaitingForCheckpoint(current)) {
                     // In a stage's last wave, a task that is queued on one worker would miss a slot
-                    // that frees up earlier on another.
+                    // that frees up earlier on another. But no slot frees up while another job
+                    // keeps
+                    // the queues full.
                     WorkerState worker =
                             chooseWorker(
                                     current,
-                                    runnableCount > fleet.getSlotCount() / 2
+                                    isContended
+                                            || runnableCount > fleet.getSlotCount() / 2
                                             || current.isCompleted);
                     if (worker == null) {
                         return false;

@@ -149,7 +149,9 @@ class CommandsIT {
                 job -> job.getStages(0).getRunningTaskCount() >= 4);
 
         submitWordCount("--output=short", "--wait").expectExitCode(0);
-        assertThat(cluster.client.getJob(longJobId).getState()).isEqualTo(JobStates.RUNNING);
+        // Each of the short job's five stages waits for a few of the long job's tasks at most.
+        assertThat(cluster.client.getJob(longJobId).getStages(0).getFinishedTaskCount())
+                .isLessThan(500);
         launcher.runCommand("status", longJobId, "--wait", "--timeout=100ms").expectExitCode(6);
 
         launcher.checkCommand("cancel", longJobId);
