@@ -2,6 +2,8 @@ package io.spotline.system;
 
 import static io.spotline.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.gson.JsonObject;
 import io.spotline.cli.cluster.Installation;
@@ -9,15 +11,26 @@ import io.spotline.examples.WordCount;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.protocol.transport.Addresses;
 import io.spotline.system.Launcher.Result;
 import io.spotline.system.jobs.ParseNumbersJob;
 import io.spotline.system.jobs.SleepingJob;
+import java.io.EOFException;
+import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,6 +189,36 @@ class CommandsIT {
     }
 
     @Test
+    void workerRaftAndPartitionPortsRejectForeignCertificate() throws Exception {
+        Credentials ownCredentials = cluster.processes.loadCredentials();
+        SSLContext foreignContext = SSLContext.getInstance("TLS");
+        foreignContext.init(
+                Credentials.createBundle(directory.resolve("foreign"))
+                        .createKeyManagerFactory()
+                        .getKeyManagers(),
+                new TrustManager[] {ownCredentials.createTrustManager()},
+                null);
+        int leaderIndex = cluster.processes.findLeaderIndex(cluster.client);
+        CoordinatorAddress leader = cluster.processes.getCoordinatorAddresses().get(leaderIndex);
+        String partitionServer = cluster.client.getClusterStatus().getWorkers(0).getAddress();
+
+        for (String address :
+                List.of(leader.getWorkerEndpoint(), leader.getRaftEndpoint(), partitionServer)) {
+            assertThatNoException()
+                    .as(address)
+                    .isThrownBy(
+                            () ->
+                                    readOverTls(
+                                            address,
+                                            ownCredentials.createSslContext(),
+                                            Duration.ofSeconds(1)));
+            assertThatIOException()
+                    .as(address)
+                    .isThrownBy(() -> readOverTls(address, foreignContext, Conditions.TIMEOUT));
+        }
+    }
+
+    @Test
     void clientNeedsThisClustersCredentials() throws Exception {
         launcher.checkCommand("credentials", "create", "foreign");
         String coordinators = "--coordinators=" + cluster.processes.formatCoordinatorAddresses();
@@ -221,6 +264,27 @@ class CommandsIT {
                 "--input=numbers.tsv",
                 "--output=output",
                 "--wait");
+    }
+
+    /** Under TLS 1.3, the rejection of a client's certificate arrives with the first read. */
+    private static void readOverTls(String address, SSLContext context, Duration readTimeout)
+            throws IOException {
+        InetSocketAddress server = Addresses.parseAddress(address);
+        try (var socket =
+                (SSLSocket)
+                        context.getSocketFactory()
+                                .createSocket(server.getHostString(), server.getPort())) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {"h2"});
+            socket.setSSLParameters(parameters);
+            socket.startHandshake();
+            socket.setSoTimeout((int) readTimeout.toMillis());
+            if (socket.getInputStream().read() < 0) {
+                throw new EOFException(address + " closed the connection");
+            }
+        } catch (SocketTimeoutException _) {
+            // The server has accepted the connection and waits for a request.
+        }
     }
 
     private static int getStatusCode(String url) throws Exception {

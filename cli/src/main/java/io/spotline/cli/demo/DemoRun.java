@@ -65,7 +65,9 @@ final class DemoRun {
     private static final double NIGHT_SECONDS = 9000;
     private static final double FIXED_JOB_SECONDS = 8;
     private static final double INPUT_BYTES_PER_CORE_SECOND = 12e6;
-    private static final long DEFAULT_TRACE_SEED = 1;
+
+    /** Revokes one of the first three slots early, so the smallest fleet loses a worker too. */
+    private static final long DEFAULT_TRACE_SEED = 4;
 
     private final DemoCommand options;
     private final DemoInput input;
