@@ -101,6 +101,21 @@ class ClusterLifecycleIT {
         assertThat(directory.resolve("work")).isEmptyDirectory();
     }
 
+    @Test
+    void chaosKeepsTheQuorumWhenTheTimeScaleCompressesLeaderKills() throws Exception {
+        launcher.checkCommand("cluster", "up", "--workers=0");
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                "time_s,event,target,value\n0,kill_leader,,300\n3600,kill_leader,,300\n");
+
+        launcher.checkCommand("chaos", "--trace=trace.csv", "--time-scale=100000");
+
+        launcher.checkCommand("jobs");
+        assertThat(Files.readAllLines(directory.resolve("cluster/logs/faults.csv")))
+                .filteredOn(row -> row.matches(".*,kill_leader,.*,ok"))
+                .hasSize(2);
+    }
+
     @ParameterizedTest(name = "SIGKILL={0}")
     @ValueSource(booleans = {false, true})
     void temporaryClusterEndsWithItsLauncher(boolean isForced) throws Exception {

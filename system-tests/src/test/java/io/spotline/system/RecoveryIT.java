@@ -60,15 +60,7 @@ class RecoveryIT {
         assertThat(report.getSavedCheckpointCount())
                 .isGreaterThanOrEqualTo(before.getSavedCheckpointCount());
         assertThat(report.getLeaderChangeCount()).isPositive();
-        waitUntil(
-                "the replacement with an empty disk is a member",
-                () ->
-                        cluster.client.getClusterStatus().getCoordinatorsList().stream()
-                                        .filter(
-                                                member ->
-                                                        member.getRole().matches("leader|follower"))
-                                        .count()
-                                == 3);
+        awaitThreeVoters();
     }
 
     @Test
@@ -227,13 +219,7 @@ class RecoveryIT {
         cluster.awaitCorrectOutput(jobId);
 
         cluster.processes.getProcesses().resumeProcess(leaderName);
-        waitUntil(
-                "the former leader follows",
-                () ->
-                        cluster.client.getClusterStatus().getCoordinatorsList().stream()
-                                        .filter(member -> member.getRole().equals("follower"))
-                                        .count()
-                                == 2);
+        awaitThreeVoters();
         cluster.awaitCorrectOutput(jobId);
     }
 
@@ -262,6 +248,12 @@ class RecoveryIT {
 
         assertThat(cluster.awaitCorrectOutput(jobId).getRebuiltPartitionCount()).isZero();
         assertThat(cluster.countAttempts(0)).isEqualTo(attemptCount);
+    }
+
+    private void awaitThreeVoters() throws Exception {
+        waitUntil(
+                "all three coordinators vote",
+                () -> LocalCluster.listVoterIds(cluster.client.getClusterStatus()).size() == 3);
     }
 
     private JobReport awaitSavedCheckpoint(String jobId, int stageIndex) throws Exception {

@@ -1,9 +1,11 @@
 package io.spotline.cli.cluster;
 
 import io.spotline.cli.client.ApiClient;
+import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.testbed.chaos.ChaosTarget;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -15,8 +17,12 @@ public final class LocalChaosTarget implements ChaosTarget {
      */
     private static final Duration LEADER_QUERY_WINDOW = Duration.ofMillis(300);
 
+    private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
     private final LocalCluster cluster;
     private final ApiClient client;
+    private String killedMemberId = "";
 
     public LocalChaosTarget(LocalCluster cluster, ApiClient client) {
         this.cluster = cluster;
@@ -61,11 +67,15 @@ public final class LocalChaosTarget implements ChaosTarget {
         if (localIndexes.isEmpty()) {
             return OptionalInt.empty();
         }
+        boolean isGroupLocal = localIndexes.size() == cluster.getCoordinatorAddresses().size();
+        if (isGroupLocal) {
+            awaitReplacements();
+        }
         int leaderIndex = cluster.findLeaderIndex(client);
         if (!localIndexes.contains(leaderIndex)) {
             return OptionalInt.empty();
         }
-        if (localIndexes.size() < cluster.getCoordinatorAddresses().size()) {
+        if (!isGroupLocal) {
             Thread.sleep(LEADER_QUERY_WINDOW);
         }
         cluster.revokeProcesses(List.of(LocalCluster.getCoordinatorName(leaderIndex)));
@@ -75,5 +85,31 @@ public final class LocalChaosTarget implements ChaosTarget {
     @Override
     public void startCoordinator(int coordinatorIndex) throws IOException {
         cluster.startCoordinator(coordinatorIndex);
+    }
+
+    /**
+     * Waits until every running coordinator votes. A process's start does not shrink with the time
+     * scale, so kills that a trace puts an hour apart could otherwise destroy a quorum's disks.
+     */
+    private void awaitReplacements() throws IOException, InterruptedException {
+        int runningCount = 0;
+        for (int index : cluster.getLocalCoordinatorIndexes()) {
+            String name = LocalCluster.getCoordinatorName(index);
+            runningCount += cluster.getProcesses().findProcess(name).isPresent() ? 1 : 0;
+        }
+        Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
+        while (true) {
+            ClusterStatus status = client.getClusterStatus();
+            List<String> voterIds = LocalCluster.listVoterIds(status);
+            if (voterIds.size() >= runningCount && !voterIds.contains(killedMemberId)) {
+                killedMemberId = status.getLeaderId();
+                return;
+            }
+            if (Instant.now().isAfter(deadline)) {
+                throw new IOException(
+                        "only " + voterIds + " of " + runningCount + " coordinators vote");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 }

@@ -280,6 +280,14 @@ public final class LocalCluster implements AutoCloseable {
         throw new IOException("the status from " + status.getLeaderId() + " lists no leader");
     }
 
+    /** Returns the ids of the leader and of the followers that it reaches. */
+    public static List<String> listVoterIds(ClusterStatus status) {
+        return status.getCoordinatorsList().stream()
+                .filter(member -> member.getRole().matches("leader|follower"))
+                .map(CoordinatorStatus::getCoordinatorId)
+                .toList();
+    }
+
     public List<CoordinatorAddress> getCoordinatorAddresses() {
         return descriptor.coordinatorAddresses();
     }
@@ -370,10 +378,7 @@ public final class LocalCluster implements AutoCloseable {
                 processes.checkAllRunning();
                 try {
                     ClusterStatus status = client.getClusterStatus();
-                    long memberCount =
-                            status.getCoordinatorsList().stream()
-                                    .filter(member -> member.getRole().matches("leader|follower"))
-                                    .count();
+                    int memberCount = listVoterIds(status).size();
                     if (status.getWorkersCount() >= workerCount
                             && memberCount == getCoordinatorAddresses().size()
                             && status.getStoreReachable()) {

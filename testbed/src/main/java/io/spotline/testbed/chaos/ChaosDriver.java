@@ -141,7 +141,7 @@ public final class ChaosDriver implements AutoCloseable {
     }
 
     private void addLeaderSteps(TraceEvent event) {
-        String name = "leader-" + stepsByTarget.size();
+        String name = "coordinators";
         List<Integer> killedIndexes = new ArrayList<>();
         Action killLeader =
                 () -> {
