@@ -17,7 +17,7 @@ import java.util.Optional;
 /** The production {@link Scheduler}: routes events to its components and runs their passes. */
 public final class ClusterScheduler implements Scheduler {
     private static final long HOUSEKEEPING_INTERVAL_MICROS = 100_000;
-    private static final long COPY_RETRY_INTERVAL_MICROS = 1_000_000;
+    private static final long RETRY_INTERVAL_MICROS = 1_000_000;
 
     /** A worker with this many transient failures in a row does not count as usable. */
     private static final int FAILING_WORKER_THRESHOLD = 5;
@@ -43,7 +43,7 @@ public final class ClusterScheduler implements Scheduler {
     private int recordedWorkerCount;
     private boolean isStoreReachable = true;
     private long nextHousekeepingMicros;
-    private long nextCopyRetryMicros;
+    private long nextRetryMicros;
     private long nextAccountingMicros;
 
     public ClusterScheduler(SchedulerConfig config) {
@@ -235,7 +235,7 @@ public final class ClusterScheduler implements Scheduler {
             message.clearStartedJobs().addAllStartedJobs(starts);
         }
         parts.locations.removeJob(job);
-        parts.replicator.removeJob(job);
+        parts.replicator.removeJob(job, fleet.getWorkers());
         parts.checkpoints.removeJob(job);
         parts.dispatcher.removeJob(job);
         if (hasStarted) {
@@ -303,9 +303,8 @@ public final class ClusterScheduler implements Scheduler {
         lifecycle.endExpiredQuarantines();
         lifecycle.releaseDrainedWorkers();
         parts.lineage.propagateChanges();
-        parts.reclaimer.evictPartitions();
-        if (nowMicros >= nextCopyRetryMicros) {
-            nextCopyRetryMicros = nowMicros + COPY_RETRY_INTERVAL_MICROS;
+        boolean isRetryDue = nowMicros >= nextRetryMicros; parts.reclaimer.evictPartitions(isRetryDue); if (isRetryDue) {
+            nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
             parts.replicator.retryDeferredCopies();
         }
         boolean isAccountingDue = nowMicros >= nextAccountingMicros && !jobsById.isEmpty();

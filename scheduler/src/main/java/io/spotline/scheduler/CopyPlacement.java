@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyPlacement {
     /** Copies leave room for task output. */
-    static final double MAX_DISK_SHARE = 0.7;
+    static final double MAX_DISK_SHARE = 0.8;
 
     private static final class Ring {
         final List<WorkerState> workers = new ArrayList<>();

@@ -135,7 +135,8 @@ record CostModel(
             return estimateStoreSeconds(lossShare * stage.estimateStoredBytes());
         }
         double inputSeconds = findInputMaximum(stage, risk -> risk.burstDelaySeconds);
-        return holeProbability * (estimateLevelSeconds(stage) + inputSeconds)
+        // Only the survivors are billed while they wait.
+return holeProbability * ((1 - rates.burstShare()) * estimateLevelSeconds(stage) + inputSeconds)
                 + lossShare * estimateWorkSeconds(stage);
     }
 

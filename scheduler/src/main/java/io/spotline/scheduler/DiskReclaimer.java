@@ -7,13 +7,17 @@ import java.util.function.Predicate;
 
 /** Deletes partitions that nothing can need, and evicts others when a disk passes its budget. */
 final class DiskReclaimer {
-    private static final double EVICTION_START_SHARE = 0.65;
-    private static final double EVICTION_END_SHARE = 0.55;
+    private static final double EVICTION_START_SHARE = 0.7;
+    private static final double EVICTION_END_SHARE = 0.6;
 
-    /** Copies of the frontier are given up only when task output is about to fail. */
+    private static final double LAST_COPY_EVICTION_SHARE = 0.65;
+
+/** Copies of the frontier are given up only when task output is about to fail. */
     private static final double FRONTIER_EVICTION_SHARE = 0.85;
 
-    private final Fleet fleet;
+    private static final double RESCAN_SHARE = 0.02;
+
+private final Fleet fleet;
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final CopyPlacement placement;
@@ -46,9 +50,10 @@ final class DiskReclaimer {
     }
 
     /** Evicts surplus copies before last ones, and within each class the oldest stage first. */
-    void evictPartitions() {
+    void evictPartitions(boolean rescansAll) {
         for (WorkerState worker : fleet.getWorkers()) {
-            if (worker.getDiskShare() > EVICTION_START_SHARE) {
+            // A disk with nothing to evict is scanned again rarely, unless its content changes.
+if (worker.getDiskShare() > EVICTION_START_SHARE && (rescansAll || Math.abs(worker.getDiskShare() - worker.scannedDiskShare) > RESCAN_SHARE)) {
                 evictPartitions(
                         worker,
                         EVICTION_END_SHARE,
@@ -56,11 +61,11 @@ final class DiskReclaimer {
                                 isBacking(partition)
                                         && (partition.holders.size() > 1
                                                 || partition.isRestorable()));
-                evictPartitions(worker, EVICTION_START_SHARE, DiskReclaimer::isBacking);
+                evictPartitions(worker, LAST_COPY_EVICTION_SHARE, DiskReclaimer::isBacking);
                 evictPartitions(
                         worker,
                         FRONTIER_EVICTION_SHARE,
-                        partition -> partition.countSafeHolders() > 1);
+                        partition -> partition.countSafeHolders() > 1); worker.scannedDiskShare = worker.getDiskShare();
             }
         }
     }

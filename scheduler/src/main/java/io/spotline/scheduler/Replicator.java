@@ -1,5 +1,9 @@
 package io.spotline.scheduler;
 
+import java.util.function.Predicate;
+
+import java.util.Collection;
+
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
 import java.util.ArrayDeque;
@@ -38,14 +42,11 @@ final class Replicator {
 
     private record ActiveCopy(Partition partition, WorkerState source) {}
 
-    private static final class Endpoint {
-        final PriorityQueue<PlannedCopy> queue = new PriorityQueue<>();
-        final Map<Long, ActiveCopy> incomingById = new LinkedHashMap<>();
-        long incomingBytes;
-        int outgoingCount;
+    /** The copies to and from one worker. */
+static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = new PriorityQueue<>(); private final Map<Long, ActiveCopy> incomingById = new LinkedHashMap<>(); private long incomingBytes; private int outgoingCount;
     }
 
-    private final Map<WorkerState, Endpoint> endpointsByWorker = new LinkedHashMap<>();
+    
     private final Set<WorkerState> readyDestinations = new LinkedHashSet<>();
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
 
@@ -83,39 +84,27 @@ final class Replicator {
 
     /** Moves the copies that were planned for {@code worker} to other destinations. */
     void withdrawDestination(WorkerState worker) {
-        Endpoint endpoint = endpointsByWorker.remove(worker);
-        readyDestinations.remove(worker);
-        if (endpoint != null) {
-            endpoint.queue.forEach(copy -> dropPlan(copy.partition(), worker));
-            for (ActiveCopy copy : endpoint.incomingById.values()) {
-                releaseSource(copy);
-                dropPlan(copy.partition(), worker);
-            }
-        }
+        worker.copies.queue.forEach(copy -> dropPlan(copy.partition(), worker)); worker.copies.queue.clear(); abandonCopies(worker, _ -> true);
     }
 
     /** Replans the copies that are being read from a worker that is gone, without their timeout. */
     void withdrawSource(WorkerState worker) {
         for (Partition partition : worker.partitions) {
             for (WorkerState destination : partition.plannedHolders) {
-                for (var entry : List.copyOf(getEndpoint(destination).incomingById.entrySet())) {
-                    if (entry.getValue().source() == worker) {
-                        finishCopy(destination, entry.getKey(), true);
-                    }
-                }
+                abandonCopies(destination, copy -> copy.source() == worker);
             }
         }
     }
 
     /** Ends a copy. Unless {@code replansAtOnce}, its partition waits for the next retry. */
     void finishCopy(WorkerState destination, long transferId, boolean replansAtOnce) {
-        Endpoint endpoint = getEndpoint(destination);
+        Endpoint endpoint = destination.copies;
         ActiveCopy copy = endpoint.incomingById.remove(transferId);
         if (copy != null) {
             Partition partition = copy.partition();
             endpoint.incomingBytes -= partition.storedBytes;
             readyDestinations.add(destination);
-            releaseSource(copy);
+            copy.source().copies.outgoingCount--;
             partition.plannedHolders =
                     ImmutableLists.removeElement(partition.plannedHolders, destination);
             (replansAtOnce ? changedPartitions : deferredPartitions).add(partition);
@@ -127,7 +116,7 @@ final class Replicator {
             planCopies(partition);
         }
         for (WorkerState destination : readyDestinations) {
-            Endpoint endpoint = getEndpoint(destination);
+            Endpoint endpoint = destination.copies;
             while (!endpoint.queue.isEmpty() && hasCapacity(endpoint)) {
                 startCopy(endpoint.queue.remove().partition(), destination, endpoint);
             }
@@ -150,7 +139,7 @@ final class Replicator {
             }
             partition.plannedHolders =
                     ImmutableLists.addElement(partition.plannedHolders, destination);
-            getEndpoint(destination)
+            destination.copies
                     .queue
                     .add(new PlannedCopy(partition, rank++, sequenceNumber++));
             readyDestinations.add(destination);
@@ -174,12 +163,12 @@ final class Replicator {
         }
         WorkerState source = partition.holders.getFirst();
         for (WorkerState holder : partition.holders) {
-            if (getEndpoint(holder).outgoingCount < getEndpoint(source).outgoingCount) {
+            if (holder.copies.outgoingCount < source.copies.outgoingCount) {
                 source = holder;
             }
         }
         long transferId = outbox.createId();
-        getEndpoint(source).outgoingCount++;
+        source.copies.outgoingCount++;
         endpoint.incomingById.put(transferId, new ActiveCopy(partition, source));
         endpoint.incomingBytes += partition.storedBytes;
         outbox.getMessage(destination)
@@ -198,28 +187,12 @@ final class Replicator {
         markChanged(partition);
     }
 
-    private void releaseSource(ActiveCopy copy) {
-        Endpoint source = endpointsByWorker.get(copy.source());
-        if (source != null && source.outgoingCount > 0) {
-            source.outgoingCount--;
-        }
-    }
+    private void abandonCopies(WorkerState destination, Predicate<ActiveCopy> predicate) {
+destination.copies.incomingById.entrySet().stream().filter(entry -> predicate.test(entry.getValue())).map(Map.Entry::getKey).toList().forEach(transferId -> finishCopy(destination, transferId, true)); }
 
     /** Workers end the transfers of an ended job without reporting them. */
-    void removeJob(JobRun job) {
-        job.stages.forEach(placement::removeStage);
-        endpointsByWorker.forEach(
-                (worker, endpoint) -> {
-                    endpoint.queue.removeIf(copy -> copy.partition().stage.job == job);
-                    for (var entry : List.copyOf(endpoint.incomingById.entrySet())) {
-                        if (entry.getValue().partition().stage.job == job) {
-                            finishCopy(worker, entry.getKey(), true);
-                        }
-                    }
-                });
+    void removeJob(JobRun job, Collection<WorkerState> workers) { job.stages.forEach(placement::removeStage); for (WorkerState worker : workers) { worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job); abandonCopies(worker, copy -> copy.partition().stage.job == job); }
     }
 
-    private Endpoint getEndpoint(WorkerState worker) {
-        return endpointsByWorker.computeIfAbsent(worker, _ -> new Endpoint());
-    }
+    
 }

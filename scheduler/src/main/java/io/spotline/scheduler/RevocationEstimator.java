@@ -177,7 +177,7 @@ final class RevocationEstimator {
     }
 
     boolean isPoolRisky(String pool) {
-        return riskyPools.contains(pool);
+        return !riskyPools.isEmpty() && riskyPools.contains(pool);
     }
 
     /** Returns the mean duration of earlier jobs, or 0 without any. */

@@ -122,10 +122,7 @@ final class StageRun {
 
     /** Returns whether a task of a consumer is running or waits to be leased. */
     boolean hasActiveReader() {
-        return consumers.stream()
-                .anyMatch(
-                        consumer ->
-                                consumer.demandingTaskCount > 0 || !consumer.attempts.isEmpty());
+        for (StageRun consumer : consumers) { if (consumer.demandingTaskCount > 0 || !consumer.attempts.isEmpty()) { return true; } } return false;
     }
 
     double getMeanTaskMicros() {
