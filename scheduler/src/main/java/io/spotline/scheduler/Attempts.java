@@ -105,16 +105,14 @@ final class Attempts {
         removeAttempt(attempt);
     }
 
-    /** Cancels waiting rebuilds whose demand has ended: nothing would rebuild their inputs. */
+    /** Cancels rebuilds whose demand has ended: nothing would rebuild their inputs. */
     void cancelUnneededAttempts(JobRun job) {
         job.runningStages.stream()
                 .filter(stage -> stage.resultCount == stage.partitions.size())
                 .flatMap(stage -> stage.attempts.stream())
                 .filter(
                         attempt ->
-                                !attempt.hasStarted
-                                        && (attempt.partition.isAvailable()
-                                                || !attempt.partition.isRequired()))
+                                attempt.partition.isAvailable() || !attempt.partition.isRequired())
                 .toList()
                 .forEach(this::cancelAttempt);
     }

@@ -28,14 +28,20 @@ final class CheckpointTransfers {
     private static final int MIN_UPLOAD_COUNT = 4;
     private static final int MAX_UPLOAD_COUNT = 32;
 
-    /** Below this many bytes in flight, request latency limits throughput, so more uploads run. */
+    /**
+     * While uploads are this small and quick, request latency limits throughput, so more of them
+     * run.
+     */
     private static final long MIN_UPLOAD_BYTES = 8L << 20;
+
+    private static final long MAX_LATENCY_MICROS = 250_000;
 
     private static final int RESTORES_PER_WORKER = 2;
     private static final int MAX_RESTORE_COUNT = 128;
     private static final long RETRY_DELAY_MICROS = 200_000;
 
-    private record StoreTransfer(Partition partition, WorkerState worker, long objectId) {}
+    private record StoreTransfer(
+            Partition partition, WorkerState worker, long objectId, long startMicros) {}
 
     private final Map<Long, StoreTransfer> uploadsById = new LinkedHashMap<>();
     private final Map<Long, StoreTransfer> restoresById = new LinkedHashMap<>();
@@ -50,6 +56,7 @@ final class CheckpointTransfers {
     private final Outbox outbox;
     private final StoreBandwidthEstimator bandwidth;
     private long uploadingBytes;
+    private long lastUploadMicros = MAX_LATENCY_MICROS;
     private long retryMicros;
     private long lastPassMicros;
     private int restoreCursor;
@@ -261,6 +268,7 @@ final class CheckpointTransfers {
         if (upload != null) {
             upload.partition().isUploading = false;
             uploadingBytes -= upload.partition().storedBytes;
+            lastUploadMicros = outbox.getNowMicros() - upload.startMicros();
         }
         StoreTransfer restore = restoresById.remove(transferId);
         if (restore != null) {
@@ -288,7 +296,11 @@ final class CheckpointTransfers {
         bandwidth.observeInterval(
                 elapsedSeconds,
                 !mustYield && uploadsById.size() >= MIN_UPLOAD_COUNT,
-                uploadingBytes >= MIN_UPLOAD_BYTES / 2);
+                uploadingBytes >= MIN_UPLOAD_BYTES / 2 || !isLatencyBound());
+    }
+
+    private boolean isLatencyBound() {
+        return uploadingBytes < MIN_UPLOAD_BYTES && lastUploadMicros < MAX_LATENCY_MICROS;
     }
 
     private void startRestores(JobRun job) {
@@ -324,7 +336,7 @@ final class CheckpointTransfers {
                                 fleet.getWorkerCount() / 6, MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
         for (Partition partition : unsavedPartitions) {
             if (uploadsById.size()
-                    >= (uploadingBytes < MIN_UPLOAD_BYTES ? MAX_UPLOAD_COUNT : maxUploadCount)) {
+                    >= (!mustYield && isLatencyBound() ? MAX_UPLOAD_COUNT : maxUploadCount)) {
                 return;
             }
             if (!partition.isUploading
@@ -348,7 +360,9 @@ final class CheckpointTransfers {
             WorkerState worker,
             Map<Long, StoreTransfer> transfersById) {
         long transferId = outbox.createId();
-        transfersById.put(transferId, new StoreTransfer(partition, worker, partition.objectId));
+        transfersById.put(
+                transferId,
+                new StoreTransfer(partition, worker, partition.objectId, outbox.getNowMicros()));
         outbox.getMessage(worker)
                 .addTransfers(
                         Transfer.newBuilder()

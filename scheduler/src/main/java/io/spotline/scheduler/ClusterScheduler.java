@@ -195,6 +195,7 @@ public final class ClusterScheduler implements Scheduler {
             case HISTORY -> {
                 if (!hasStarted) {
                     job.history.mergeFrom(record.getHistory());
+                    CopyPolicy.inheritChoices(job, record.getHistory());
                 }
             }
             case COMMIT_DECIDED -> {
@@ -240,6 +241,7 @@ public final class ClusterScheduler implements Scheduler {
         parts.dispatcher.removeJob(job);
         if (hasStarted) {
             parts.estimator.recordJobEnd();
+            parts.bandwidth.raiseEstimate();
             proposeStatistics();
         }
     }
@@ -303,7 +305,8 @@ public final class ClusterScheduler implements Scheduler {
         lifecycle.endExpiredQuarantines();
         lifecycle.releaseDrainedWorkers();
         parts.lineage.propagateChanges();
-        boolean isRetryDue = nowMicros >= nextRetryMicros; parts.reclaimer.evictPartitions(isRetryDue); if (isRetryDue) {
+        parts.reclaimer.evictPartitions();
+        if (nowMicros >= nextRetryMicros) {
             nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
             parts.replicator.retryDeferredCopies();
         }

@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * producer stay within its group, so a loss needs one of few groups to fail as a whole.
  */
 final class CopyPlacement {
-    /** Copies leave room for task output. */
-    static final double MAX_DISK_SHARE = 0.8;
+    /** Copies leave room for task output, and those of older stages also for newer copies. */
+    private static final double MAX_FRONTIER_DISK_SHARE = 0.8;
+
+    private static final double MAX_BACKING_DISK_SHARE = 0.6;
+
+    /** Bounds the search when most disks are full. */
+    private static final int MAX_CANDIDATE_COUNT = 64;
 
     private static final class Ring {
         final List<WorkerState> workers = new ArrayList<>();
@@ -71,10 +76,19 @@ final class CopyPlacement {
             firstIndex += partition.index;
         }
         WorkerState fallback = null;
-        for (int offset = 0; offset < ring.workers.size(); offset++) {
-            WorkerState worker = ring.workers.get((firstIndex + offset) % ring.workers.size());
+        for (int offset = 0;
+                offset < Math.min(ring.workers.size(), MAX_CANDIDATE_COUNT);
+                offset++) {
+            // In a large ring, the second half of the candidates is spread out, and so includes new
+            // workers.
+            int stride =
+                    offset < MAX_CANDIDATE_COUNT / 2 || ring.workers.size() <= MAX_CANDIDATE_COUNT
+                            ? 1
+                            : 1 + 2 * ring.workers.size() / MAX_CANDIDATE_COUNT;
+            WorkerState worker =
+                    ring.workers.get((firstIndex + offset * stride) % ring.workers.size());
             if (worker.acceptsData()
-                    && worker.getDiskShare() < MAX_DISK_SHARE
+                    && hasRoom(worker, partition)
                     && !partition.holders.contains(worker)
                     && !partition.plannedHolders.contains(worker)) {
                 if (!estimator.isPoolRisky(worker.pool)) {
@@ -84,6 +98,14 @@ final class CopyPlacement {
             }
         }
         return fallback;
+    }
+
+    static boolean hasRoom(WorkerState worker, Partition partition) {
+        double maxShare =
+                partition.stage.isFrontier() ? MAX_FRONTIER_DISK_SHARE : MAX_BACKING_DISK_SHARE;
+        return worker.storedBytes + partition.storedBytes
+                        < (long) (maxShare * (double) worker.diskBudgetBytes)
+                && worker.failureCount < DiskReclaimer.FAILING_WORKER_THRESHOLD;
     }
 
     private Ring createRing(StageRun stage) {

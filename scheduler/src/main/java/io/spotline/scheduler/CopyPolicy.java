@@ -1,13 +1,16 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PolicyDecision;
 import java.util.List;
 
 /** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
 final class CopyPolicy {
+    private static final String COPY_COUNT_INPUT = "copy_count";
     private static final int MAX_COPY_COUNT = 12;
 
     /** All copies of one stage may take this share of the fleet's disks. */
-    private static final double MAX_DISK_SHARE = 0.3;
+    private static final double MAX_DISK_SHARE = 0.15;
 
     /** A choice changes only for a gain of this share, which stops it from oscillating. */
     private static final double MIN_GAIN_SHARE = 0.15;
@@ -22,9 +25,9 @@ final class CopyPolicy {
     void chooseCopyCounts(List<StageRun> stages, CostModel model, double diskBudgetBytes) {
         for (StageRun stage : stages) {
             PolicyKind policy = stage.job.policy;
-            if (policy == PolicyKind.ADAPTIVE && stage.isFrontier() && !stage.isEvicted) {
+            if (policy == PolicyKind.ADAPTIVE && stage.isFrontier()) {
                 chooseFrontierCopyCount(stage, model, diskBudgetBytes);
-            } else if (policy != PolicyKind.ADAPTIVE && !stage.isEvicted) {
+            } else if (policy != PolicyKind.ADAPTIVE) {
                 stage.risk.chosenCopyCount = Math.max(1, policy.getFixedCopyCount());
                 replicator.setCopyCount(stage, policy.getFixedCopyCount());
             }
@@ -33,6 +36,16 @@ final class CopyPolicy {
         for (StageRun stage : stages.reversed()) {
             if (stage.job.policy == PolicyKind.ADAPTIVE) {
                 chooseRepair(stage, model);
+            }
+        }
+    }
+
+    /** Continues with the copy counts that an earlier leader chose. */
+    static void inheritChoices(JobRun job, JobReport history) {
+        for (PolicyDecision decision : history.getDecisionsList()) {
+            if (decision.containsInputs(COPY_COUNT_INPUT)) {
+                job.stages.get(decision.getStageIndexes(0)).risk.chosenCopyCount =
+                        (int) decision.getInputsOrThrow(COPY_COUNT_INPUT);
             }
         }
     }
@@ -69,7 +82,7 @@ final class CopyPolicy {
                                             + bestCount
                                             + (bestCount == 1 ? " copy of " : " copies of ")
                                             + stage)
-                            .putInputs("copy_count", bestCount)
+                            .putInputs(COPY_COUNT_INPUT, bestCount)
                             .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
                             .putInputs("unprotected_loss_seconds", unprotectedSeconds)
                             .setExpectedGainSeconds(unprotectedSeconds - bestSeconds)
@@ -141,7 +154,7 @@ final class CopyPolicy {
                         Math.max(risk.lossReadRate, consumer.risk.lossReadRate * holeShare);
             }
         }
-        if (stage.isFrontier() || stage.isEvicted) {
+        if (stage.isFrontier()) {
             return;
         }
         int copyCount = Math.max(1, risk.chosenCopyCount);

@@ -136,7 +136,8 @@ record CostModel(
         }
         double inputSeconds = findInputMaximum(stage, risk -> risk.burstDelaySeconds);
         // Only the survivors are billed while they wait.
-return holeProbability * ((1 - rates.burstShare()) * estimateLevelSeconds(stage) + inputSeconds)
+        return holeProbability
+                        * ((1 - rates.burstShare()) * estimateLevelSeconds(stage) + inputSeconds)
                 + lossShare * estimateWorkSeconds(stage);
     }
 
@@ -168,9 +169,9 @@ return holeProbability * ((1 - rates.burstShare()) * estimateLevelSeconds(stage)
         int copyCount =
                 Math.max(
                         1,
-                        stage.isEvicted
-                                ? 1
-                                : stage.copyCount > 0 ? stage.copyCount : risk.chosenCopyCount - 1);
+                        stage.copyCount > 0
+                                ? stage.copyCount
+                                : stage.holderCount / stage.partitions.size());
         double workSeconds = estimateWorkSeconds(stage);
         boolean survivesLoss =
                 copyCount > 1 && (stage.isFrontier() || stage.missingIndexes.isEmpty());

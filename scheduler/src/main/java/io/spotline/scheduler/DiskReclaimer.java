@@ -7,17 +7,34 @@ import java.util.function.Predicate;
 
 /** Deletes partitions that nothing can need, and evicts others when a disk passes its budget. */
 final class DiskReclaimer {
-    private static final double EVICTION_START_SHARE = 0.7;
-    private static final double EVICTION_END_SHARE = 0.6;
+    /**
+     * Partitions that are evicted when a disk passes {@code startShare}, down to {@code endShare}.
+     * Both are above the share up to which {@link CopyPlacement} accepts them, so an evicted copy
+     * moves to an emptier disk or is not made again.
+     */
+    private record EvictionClass(
+            double startShare, double endShare, Predicate<Partition> includes) {}
 
-    private static final double LAST_COPY_EVICTION_SHARE = 0.65;
+    /** Cheapest to lose first. */
+    private static final List<EvictionClass> EVICTION_CLASSES =
+            List.of(
+                    new EvictionClass(
+                            0.7,
+                            0.65,
+                            partition ->
+                                    isBacking(partition)
+                                            && (partition.holders.size() > 1
+                                                    || partition.isRestorable())),
+                    new EvictionClass(0.82, 0.78, DiskReclaimer::isBacking),
+                    new EvictionClass(0.9, 0.85, partition -> partition.countSafeHolders() > 1));
 
-/** Copies of the frontier are given up only when task output is about to fail. */
-    private static final double FRONTIER_EVICTION_SHARE = 0.85;
+    /** Repeated failures can mean that one large output does not fit, whatever the share in use. */
+    static final int FAILING_WORKER_THRESHOLD = 2;
 
-    private static final double RESCAN_SHARE = 0.02;
+    private static final double FAILING_WORKER_SHARE = 0.3;
+    private static final double RESCAN_SHARE = 0.01;
 
-private final Fleet fleet;
+    private final Fleet fleet;
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final CopyPlacement placement;
@@ -49,23 +66,22 @@ private final Fleet fleet;
         }
     }
 
-    /** Evicts surplus copies before last ones, and within each class the oldest stage first. */
-    void evictPartitions(boolean rescansAll) {
+    /** A disk with nothing to evict is scanned again only after its content has changed. */
+    void evictPartitions() {
         for (WorkerState worker : fleet.getWorkers()) {
-            // A disk with nothing to evict is scanned again rarely, unless its content changes.
-if (worker.getDiskShare() > EVICTION_START_SHARE && (rescansAll || Math.abs(worker.getDiskShare() - worker.scannedDiskShare) > RESCAN_SHARE)) {
-                evictPartitions(
-                        worker,
-                        EVICTION_END_SHARE,
-                        partition ->
-                                isBacking(partition)
-                                        && (partition.holders.size() > 1
-                                                || partition.isRestorable()));
-                evictPartitions(worker, LAST_COPY_EVICTION_SHARE, DiskReclaimer::isBacking);
-                evictPartitions(
-                        worker,
-                        FRONTIER_EVICTION_SHARE,
-                        partition -> partition.countSafeHolders() > 1); worker.scannedDiskShare = worker.getDiskShare();
+            boolean isFailing = worker.failureCount >= FAILING_WORKER_THRESHOLD;
+            if (isFailing
+                    || Math.abs(worker.getDiskShare() - worker.scannedDiskShare) > RESCAN_SHARE) {
+                for (EvictionClass evictionClass : EVICTION_CLASSES) {
+                    if (worker.getDiskShare()
+                            > (isFailing ? FAILING_WORKER_SHARE : evictionClass.startShare())) {
+                        evictPartitions(
+                                worker,
+                                isFailing ? FAILING_WORKER_SHARE : evictionClass.endShare(),
+                                evictionClass.includes());
+                    }
+                }
+                worker.scannedDiskShare = worker.getDiskShare();
             }
         }
     }
@@ -77,21 +93,19 @@ if (worker.getDiskShare() > EVICTION_START_SHARE && (rescansAll || Math.abs(work
 
     private void evictPartitions(
             WorkerState worker, double targetShare, Predicate<Partition> isEvictable) {
-        if (worker.getDiskShare() <= targetShare) {
-            return;
-        }
         List<Partition> candidates =
                 worker.partitions.stream()
                         .filter(isEvictable)
-                        .sorted(Comparator.comparingInt(partition -> partition.stage.index))
+                        .sorted(
+                                Comparator.<Partition>comparingDouble(
+                                                partition -> partition.stage.risk.burstReadRate)
+                                        .thenComparingInt(partition -> partition.stage.index))
                         .toList();
         for (Partition partition : candidates) {
             if (worker.getDiskShare() <= targetShare) {
                 return;
             }
-            partition.stage.isEvicted = true;
-            partition.stage.copyCount =
-                    Math.min(partition.stage.copyCount, partition.stage.isFrontier() ? 1 : 0);
+
             catalog.deleteCopy(partition, worker);
         }
     }

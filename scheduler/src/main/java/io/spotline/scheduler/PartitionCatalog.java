@@ -56,6 +56,7 @@ final class PartitionCatalog {
     void addHolder(Partition partition, WorkerState worker) {
         if (worker.partitions.add(partition)) {
             worker.storedBytes += partition.storedBytes;
+            partition.stage.holderCount++;
             partition.holders = ImmutableLists.addElement(partition.holders, worker);
             if (!partition.stage.isRetained()) {
                 partition.stage.job.obsoleteStages.add(partition.stage);
@@ -67,6 +68,7 @@ final class PartitionCatalog {
     void removeHolder(Partition partition, WorkerState worker) {
         if (worker.partitions.remove(partition)) {
             worker.storedBytes -= partition.storedBytes;
+            partition.stage.holderCount--;
             partition.holders = ImmutableLists.removeElement(partition.holders, worker);
             announceHolders(partition, partition.holders.isEmpty());
         }

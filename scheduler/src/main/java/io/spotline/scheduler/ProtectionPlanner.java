@@ -104,8 +104,14 @@ final class ProtectionPlanner {
         double elapsedSeconds = Math.max(0.01, job.getElapsedSeconds(outbox.getNowMicros()));
         double extrapolatedSeconds =
                 elapsedSeconds * job.stages.size() / Math.max(0.01, doneStageCount);
+        double earlierSeconds = estimator.getMeanJobSeconds();
+        if (elapsedSeconds < 1.5 * earlierSeconds) {
+            // Stages differ widely in length, so earlier jobs are the better guide while this one
+            // resembles them.
+            return Math.min(extrapolatedSeconds, Math.max(earlierSeconds, 1.1 * elapsedSeconds));
+        }
         double boundSeconds =
                 MAX_DURATION_FACTOR * elapsedSeconds / Math.clamp(doneStageCount, 0.1, 1);
-        return Math.min(extrapolatedSeconds, Math.max(boundSeconds, estimator.getMeanJobSeconds()));
+        return Math.min(extrapolatedSeconds, boundSeconds);
     }
 }

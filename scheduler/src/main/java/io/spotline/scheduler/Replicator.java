@@ -1,19 +1,17 @@
 package io.spotline.scheduler;
 
-import java.util.function.Predicate;
-
-import java.util.Collection;
-
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Brings each partition up to its stage's copy count. First copies, repair and drain are the same
@@ -21,6 +19,7 @@ import java.util.Set;
  * time, those at greatest risk first.
  */
 final class Replicator {
+    private static final int MAX_RETRY_COUNT = 2000;
     private static final int MIN_ACTIVE_COPIES = 2;
     private static final int MAX_ACTIVE_COPIES = 16;
     private static final long MAX_ACTIVE_BYTES = 64L << 20;
@@ -43,10 +42,13 @@ final class Replicator {
     private record ActiveCopy(Partition partition, WorkerState source) {}
 
     /** The copies to and from one worker. */
-static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = new PriorityQueue<>(); private final Map<Long, ActiveCopy> incomingById = new LinkedHashMap<>(); private long incomingBytes; private int outgoingCount;
+    static final class Endpoint {
+        private final PriorityQueue<PlannedCopy> queue = new PriorityQueue<>();
+        private final Map<Long, ActiveCopy> incomingById = new LinkedHashMap<>();
+        private long incomingBytes;
+        private int outgoingCount;
     }
 
-    
     private final Set<WorkerState> readyDestinations = new LinkedHashSet<>();
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
 
@@ -78,13 +80,18 @@ static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = n
     }
 
     void retryDeferredCopies() {
-        changedPartitions.addAll(deferredPartitions);
-        deferredPartitions.clear();
+        Iterator<Partition> partitions = deferredPartitions.iterator();
+        for (int count = 0; count < MAX_RETRY_COUNT && partitions.hasNext(); count++) {
+            changedPartitions.add(partitions.next());
+            partitions.remove();
+        }
     }
 
     /** Moves the copies that were planned for {@code worker} to other destinations. */
     void withdrawDestination(WorkerState worker) {
-        worker.copies.queue.forEach(copy -> dropPlan(copy.partition(), worker)); worker.copies.queue.clear(); abandonCopies(worker, _ -> true);
+        worker.copies.queue.forEach(copy -> dropPlan(copy.partition(), worker));
+        worker.copies.queue.clear();
+        abandonCopies(worker, _ -> true);
     }
 
     /** Replans the copies that are being read from a worker that is gone, without their timeout. */
@@ -139,9 +146,7 @@ static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = n
             }
             partition.plannedHolders =
                     ImmutableLists.addElement(partition.plannedHolders, destination);
-            destination.copies
-                    .queue
-                    .add(new PlannedCopy(partition, rank++, sequenceNumber++));
+            destination.copies.queue.add(new PlannedCopy(partition, rank++, sequenceNumber++));
             readyDestinations.add(destination);
         }
     }
@@ -157,7 +162,7 @@ static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = n
                 || partition.holders.isEmpty()
                 || partition.holders.contains(destination)
                 || partition.countSafeHolders() >= partition.stage.copyCount
-                || destination.getDiskShare() >= CopyPlacement.MAX_DISK_SHARE) {
+                || !CopyPlacement.hasRoom(destination, partition)) {
             dropPlan(partition, destination);
             return;
         }
@@ -188,11 +193,20 @@ static final class Endpoint { private final PriorityQueue<PlannedCopy> queue = n
     }
 
     private void abandonCopies(WorkerState destination, Predicate<ActiveCopy> predicate) {
-destination.copies.incomingById.entrySet().stream().filter(entry -> predicate.test(entry.getValue())).map(Map.Entry::getKey).toList().forEach(transferId -> finishCopy(destination, transferId, true)); }
-
-    /** Workers end the transfers of an ended job without reporting them. */
-    void removeJob(JobRun job, Collection<WorkerState> workers) { job.stages.forEach(placement::removeStage); for (WorkerState worker : workers) { worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job); abandonCopies(worker, copy -> copy.partition().stage.job == job); }
+        destination.copies.incomingById.entrySet().stream()
+                .filter(entry -> predicate.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(transferId -> finishCopy(destination, transferId, true));
     }
 
-    
+    /** Workers end the transfers of an ended job without reporting them. */
+    void removeJob(JobRun job, Collection<WorkerState> workers) {
+        job.stages.forEach(placement::removeStage);
+        deferredPartitions.removeIf(partition -> partition.stage.job == job);
+        for (WorkerState worker : workers) {
+            worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job);
+            abandonCopies(worker, copy -> copy.partition().stage.job == job);
+        }
+    }
 }

@@ -214,7 +214,7 @@ final class RevocationEstimator {
                 unannouncedRate,
                 announcedCount / exposureSeconds,
                 burstCount / (totals.getObservedSeconds() + jobSeconds),
-                burstShare);
+                Math.max(PRIOR_BURST_SHARE, burstShare));
     }
 
     private PoolStatistics.Builder getPool(String pool) {

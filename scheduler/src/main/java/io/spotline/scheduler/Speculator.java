@@ -51,7 +51,9 @@ final class Speculator {
                                 && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
                                         > HEDGING_LOSS_COUNT;
                 for (Attempt attempt : stage.attempts) {
-                    if (attempt.isBlocked || attempt.partition.attempts.size() > 1) {
+                    if (attempt.isBlocked
+                            || attempt.partition.attempts.size() > 1
+                            || !attempt.partition.isRequired()) {
                         continue;
                     }
                     if (isQueued(attempt)

@@ -71,8 +71,8 @@ final class StageRun {
     /** The number of workers without a notice that should hold each partition; 0 to only keep. */
     int copyCount;
 
-    /** Whether disk pressure has taken copies of this stage, which must then not be made again. */
-    boolean isEvicted;
+    /** The sum of the partitions' holder counts. */
+    int holderCount;
 
     CheckpointState checkpointState = CheckpointState.NONE;
     long uploadedBytes;
@@ -122,7 +122,12 @@ final class StageRun {
 
     /** Returns whether a task of a consumer is running or waits to be leased. */
     boolean hasActiveReader() {
-        for (StageRun consumer : consumers) { if (consumer.demandingTaskCount > 0 || !consumer.attempts.isEmpty()) { return true; } } return false;
+        for (StageRun consumer : consumers) {
+            if (consumer.demandingTaskCount > 0 || !consumer.attempts.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     double getMeanTaskMicros() {

@@ -8,7 +8,7 @@ final class StoreBandwidthEstimator {
     /**
      * The uploads of one measurement; enough to average out those that are in flight at its ends.
      */
-    private static final int SAMPLE_UPLOAD_COUNT = 96;
+    private static final int SAMPLE_UPLOAD_COUNT = 64;
 
     private double bytesPerSecond;
     private boolean isMeasuring;
@@ -36,6 +36,11 @@ final class StoreBandwidthEstimator {
             sampleBytes = 0;
             sampleUploadCount = 0;
         }
+    }
+
+    /** Call after each job: an estimate that is too low would stop the uploads that correct it. */
+    void raiseEstimate() {
+        bytesPerSecond *= 1.1;
     }
 
     void addUpload(long byteCount) {

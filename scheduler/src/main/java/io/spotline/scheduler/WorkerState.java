@@ -34,10 +34,10 @@ final class WorkerState {
 
     long storedBytes;
 
-/** The share of the disk that was in use after the last search for partitions to evict. */
-double scannedDiskShare;
+    /** The share of the disk that was in use after the last search for partitions to evict. */
+    double scannedDiskShare;
 
-final Replicator.Endpoint copies = new Replicator.Endpoint();
+    final Replicator.Endpoint copies = new Replicator.Endpoint();
 
     /** Transient failures since the last success, and the time until which no work is assigned. */
     int failureCount;
