@@ -24,8 +24,17 @@ A wrong first design had the scheduler read new records from the retained state.
 be superseded before the scheduler saw them, and a job submitted just after an election counted as inherited. The appender now passes
 each batch's accepted records on.
 
-Known gap: an outdated quorum can lose records that were committed but not yet in the decision log, such as stage digests, without
-noticing. No acknowledged data is among them, but a nondeterministic function in such a stage could then go undetected.
+## Records that are committed but not yet logged
+
+An outdated quorum can lose such records without noticing, and so can a recovery. No acknowledged data is among them, but stage
+digests are, and workers hold partitions that derive from those.
+
+| Option | Assessment |
+| --- | --- |
+| Workers delete everything after a restoration from the log | The first design. It misses a quorum whose state still contains the log, and discards good data after each recovery. |
+| Start a stage only once its inputs' digests are in the log | Not built: one PUT, about 100 ms on S3, at every stage boundary. |
+| Compare each reported partition with the epoch of its stage's layout | Not built: transfers in flight are not in a registration, and would deliver stale files afterwards. |
+| **A worker registers with the position of the latest layout that it worked under** | Built. If the leader's history lacks that position, the worker ends its jobs, transfers included. Layouts are logged in the background every 0.5 s, so a recovery usually keeps all partitions. |
 
 ## Measurements
 

@@ -6,9 +6,16 @@ import static io.spotline.coordinator.TestGroup.parseError;
 import static io.spotline.coordinator.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.ApiError;
+import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.SubmitRequest;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of three through the loss of members and of their disks. */
 class GroupFailureTest {
@@ -178,13 +187,21 @@ class GroupFailureTest {
     }
 
     @Test
-    void fencesRunningGroupAndDiscardsWorkerDataOnRecovery() throws Exception {
+    void fencesRunningGroupAndKeepsWorkerDataThatDecisionLogConfirms() throws Exception {
         String jobId = group.submitJob("output");
         SubmitRequest.Builder laterRequest = group.createRequest("later");
-        long oldEpoch;
+        Registration.Builder registration;
         String laterJobId;
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
-            oldEpoch = worker.getLeaderEpoch();
+            registration = worker.awaitNextRegistration();
+            DecisionLog log =
+                    new DecisionLog(
+                            group.store.createClient(), new StoreLayout(group.getStoreUri()));
+            waitUntil(
+                    "the stage's layout is in the decision log",
+                    () ->
+                            log.readLastEntry(0).getChanges().getPosition().getSequence()
+                                    >= registration.getResolvedPosition().getSequence());
             Coordinator.recoverGroup(group.getStoreUri());
             // The old leader cannot acknowledge this, so the reply is from the new group.
             laterJobId = group.submitJob(laterRequest);
@@ -194,12 +211,81 @@ class GroupFailureTest {
         group.waitUntilAllMembersVote();
 
         assertThat(group.listJobIds()).containsExactly(jobId, laterJobId);
-        long id = Identifiers.parseId(jobId);
-        try (ScriptedWorker worker =
-                connectToLeader(
-                        group, createRegistration(1).setLeaderEpoch(oldEpoch).addJobIds(id))) {
-            assertThat(worker.getLeaderEpoch()).isGreaterThan(oldEpoch);
-            assertThat(worker.messages.getFirst().getEndedJobIdsList()).containsExactly(id);
+        try (ScriptedWorker worker = connectToLeader(group, registration)) {
+            assertThat(worker.getLeaderEpoch()).isGreaterThan(registration.getLeaderEpoch());
+            worker.awaitNextRegistration();
+            assertThat(worker.messages).allMatch(message -> message.getEndedJobIdsCount() == 0);
+        }
+    }
+
+    @ParameterizedTest(name = "usesOutdatedDisks={0}")
+    @ValueSource(booleans = {true, false})
+    void discardsWorkerDataThatDerivesFromLostRecords(boolean usesOutdatedDisks) throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        // Without its source stage's digests, the sink stage is not resolved.
+        StageGraph.Builder graph = request.getGraphBuilder();
+        Stage sink = graph.getStages(0);
+        graph.clearStages()
+                .addStages(Stage.newBuilder().setName("read").setSource(sink.getSource()))
+                .addStages(
+                        sink.toBuilder()
+                                .clearSource()
+                                .addInputs(
+                                        StageInput.newBuilder()
+                                                .setKind(InputKind.INPUT_KIND_NARROW)));
+        String jobId = group.submitJob(request);
+        List.of(0, 1, 2).forEach(group::stopMember);
+        for (int index = 0; index < 3; index++) {
+            copyDirectory(group.getDataDirectory(index), directory.resolve("backup-" + index));
+        }
+        group.startAllMembers();
+        // The decision log has this leader's first entry, and gets no other.
+        group.listJobIds();
+        group.store.refusesConditionalWrites = true;
+        Registration.Builder registration;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "a task of the sink stage is leased",
+                    () ->
+                            worker.messages.stream()
+                                    .flatMap(message -> message.getTasksList().stream())
+                                    .anyMatch(task -> task.getKey().getStageIndex() == 1));
+            registration = worker.awaitNextRegistration();
+        }
+        List.of(0, 1, 2).forEach(group::stopMember);
+        group.store.refusesConditionalWrites = false;
+        if (usesOutdatedDisks) {
+            for (int index = 0; index < 3; index++) {
+                group.wipeMember(index);
+                Files.move(directory.resolve("backup-" + index), group.getDataDirectory(index));
+            }
+        } else {
+            Coordinator.recoverGroup(group.getStoreUri());
+        }
+        group.startAllMembers();
+
+        try (ScriptedWorker worker = connectToLeader(group, registration)) {
+            assertThat(worker.messages.getFirst().getEndedJobIdsList())
+                    .containsExactly(Identifiers.parseId(jobId));
+        }
+    }
+
+    /** The new leader's state contains the decision log, so it has no sign of the loss. */
+    @Test
+    void discardsWorkerDataOfUnknownPositionWithoutRestoration() throws Exception {
+        String jobId = group.submitJob("output");
+        Registration.Builder registration;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            registration = worker.awaitNextRegistration();
+        }
+        // A record of the same tenure that the surviving members do not have.
+        registration.getResolvedPositionBuilder().setSequence(Integer.MAX_VALUE);
+        group.stopMember(leader);
+
+        try (ScriptedWorker worker = connectToLeader(group, registration)) {
+            assertThat(worker.messages.getFirst().getEndedJobIdsList())
+                    .containsExactly(Identifiers.parseId(jobId));
         }
     }
 

@@ -77,6 +77,21 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
         return messages.getFirst().getLeaderEpoch();
     }
 
+    /** Waits for a task, and returns the registration with which this worker would reconnect. */
+    Registration.Builder awaitNextRegistration() throws Exception {
+        TestGroup.waitUntil(
+                "a task is leased",
+                () -> messages.stream().anyMatch(LeaderMessage::hasResolvedPosition));
+        Registration.Builder next =
+                registration.toBuilder()
+                        .setLeaderEpoch(getLeaderEpoch())
+                        .addAllJobIds(jobsById.keySet());
+        messages.stream()
+                .filter(LeaderMessage::hasResolvedPosition)
+                .forEach(message -> next.setResolvedPosition(message.getResolvedPosition()));
+        return next;
+    }
+
     /** Writes and reports the next {@code taskCount} tasks. Part i holds the line i. */
     void completeTasks(int taskCount) throws Exception {
         for (int count = 0; count < taskCount; count++) {
@@ -84,18 +99,20 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
             TaskSpec task = tasks.remove();
             JobStart job = jobsById.get(task.getKey().getJobId());
             Stage stage = job.getGraph().getStages(task.getKey().getStageIndex());
-            Path file =
-                    StorageUris.getPath(
-                            OutputLayout.getAttemptUri(
-                                    job.getDefinition().getOutputUri(),
-                                    task.getKey().getJobId(),
-                                    stage.getOutputName(),
-                                    stage.getFileSuffix(),
-                                    task.getKey().getPartitionIndex(),
-                                    task.getAttemptId()));
             byte[] content = (task.getKey().getPartitionIndex() + "\n").getBytes(UTF_8);
-            Files.createDirectories(file.getParent());
-            Files.write(file, content);
+            if (!stage.getOutputName().isEmpty()) {
+                Path file =
+                        StorageUris.getPath(
+                                OutputLayout.getAttemptUri(
+                                        job.getDefinition().getOutputUri(),
+                                        task.getKey().getJobId(),
+                                        stage.getOutputName(),
+                                        stage.getFileSuffix(),
+                                        task.getKey().getPartitionIndex(),
+                                        task.getAttemptId()));
+                Files.createDirectories(file.getParent());
+                Files.write(file, content);
+            }
             PartitionInfo.Builder part =
                     PartitionInfo.newBuilder()
                             .setKey(task.getKey())

@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.message.WorkerReport;
@@ -64,6 +65,7 @@ final class LeaderSession implements EventSink {
     private boolean isRetryScheduled;
     private boolean isHintAllowed = true;
     private long highestEpoch;
+    private StatePosition resolvedPosition = StatePosition.getDefaultInstance();
     private long retryMillis = MIN_RETRY_MILLIS;
     private int nextAddressIndex;
     private int failureCount;
@@ -165,7 +167,10 @@ final class LeaderSession implements EventSink {
         registeredConnection = connection;
         connection.sendMessage(
                 WorkerMessage.newBuilder()
-                        .setRegistration(owner.createRegistration().setLeaderEpoch(highestEpoch))
+                        .setRegistration(
+                                owner.createRegistration()
+                                        .setLeaderEpoch(highestEpoch)
+                                        .setResolvedPosition(resolvedPosition))
                         .build());
         owner.handleRegistrationSent();
     }
@@ -192,6 +197,9 @@ final class LeaderSession implements EventSink {
             highestEpoch = message.getLeaderEpoch();
             hasLeader = true;
             failureCount = 0;
+        }
+        if (message.hasResolvedPosition()) {
+            resolvedPosition = message.getResolvedPosition();
         }
         owner.handleCommands(message);
     }

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.NotLeader;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.worker.FakeLeader.Session;
 import java.net.InetAddress;
@@ -60,6 +61,8 @@ class LeaderSessionTest extends TestCluster {
         leaseTask(node, createSinkTask(1, 0, 1));
         PartitionInfo sinkPart = awaitSuccess(node.session());
         TaskSpec waiting = leaseTask(node, createSinkTask(2, 0, 1));
+        StatePosition position = StatePosition.newBuilder().setTenureId(3).setSequence(9).build();
+        node.session().sendMessage(LeaderMessage.newBuilder().setResolvedPosition(position));
         PartitionInfo later = runSourceTask(node, 1, List.of("later"));
         node.session().connection().close();
 
@@ -67,6 +70,7 @@ class LeaderSessionTest extends TestCluster {
         Registration registration = session.registration();
         assertThat(registration.getPeer()).isEqualTo(node.getPeer());
         assertThat(registration.getLeaderEpoch()).isEqualTo(1);
+        assertThat(registration.getResolvedPosition()).isEqualTo(position);
         assertThat(registration.getJobIdsList()).containsExactly(JOB_ID);
         assertThat(registration.getPartitionsList())
                 .containsExactlyInAnyOrder(uploaded, sinkPart, later);

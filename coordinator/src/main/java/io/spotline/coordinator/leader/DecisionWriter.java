@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class DecisionWriter {
     private static final Logger LOG = LoggerFactory.getLogger(DecisionWriter.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration DEFERRED_FLUSH_INTERVAL = Duration.ofMillis(500);
     private static final long MAX_LEADER_EPOCH = (1 << 27) - 1;
 
     @FunctionalInterface
@@ -34,6 +35,7 @@ final class DecisionWriter {
     private NumberedEntry lastEntry = DecisionLog.START;
     private volatile long attemptedNumber;
     private volatile long loggedSequence = -1;
+    private volatile long deferredSequence = -1;
     private volatile boolean isRetrying;
     private CompletableFuture<Boolean> nextFlush = new CompletableFuture<>();
     private CompletableFuture<Boolean> runningFlush = nextFlush;
@@ -127,6 +129,24 @@ final class DecisionWriter {
     synchronized void requestFlush() {
         isFlushRequested = true;
         notifyAll();
+    }
+
+    /**
+     * Has the record with {@code sequence} logged soon. Nothing waits for it, but a recovery keeps
+     * only the partitions that derive from logged records.
+     */
+    void requestDeferredFlush(long sequence) {
+        deferredSequence = sequence;
+    }
+
+    /** Serves {@link #requestDeferredFlush} until the thread is interrupted. */
+    void runDeferredFlushes() throws InterruptedException {
+        while (true) {
+            Thread.sleep(DEFERRED_FLUSH_INTERVAL);
+            if (deferredSequence > loggedSequence) {
+                requestFlush();
+            }
+        }
     }
 
     /** Returns a future that completes when all records committed so far are in the log. */

@@ -76,6 +76,7 @@ final class Leader {
     void start() {
         appenderThread.start();
         startTask(this::runDecisionWriter);
+        startTask(decisions::runDeferredFlushes);
         startTask(storeProbe::runRequests);
         startTask(() -> storeProbe.runMonitor(this::handleStoreReachability));
     }
@@ -92,7 +93,7 @@ final class Leader {
                 new SchedulerLoop(
                         context.schedulerFactory().apply(config),
                         config,
-                        getState().getRestoreEpoch(),
+                        getState(),
                         clock,
                         appender,
                         decisions);

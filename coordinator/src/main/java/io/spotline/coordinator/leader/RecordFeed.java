@@ -19,6 +19,7 @@ final class RecordFeed {
     private final Set<Long> unfinishedJobIds = new HashSet<>();
     private final Queue<StateRecord> heldCheckpoints = new ArrayDeque<>();
     private long deliveredSequence;
+    private long resolvedSequence;
 
     RecordFeed(DecisionWriter decisions, Consumer<MetadataRecord> receiver) {
         this.decisions = decisions;
@@ -34,6 +35,10 @@ final class RecordFeed {
                 continue;
             }
             deliveredSequence = committed.getSequence();
+            if (committed.getRecord().hasStageResolved()) {
+                resolvedSequence = deliveredSequence;
+                decisions.requestDeferredFlush(resolvedSequence);
+            }
             if (committed.getRecord().hasCheckpointSaved()
                     && deliveredSequence > decisions.getLoggedSequence()) {
                 heldCheckpoints.add(committed);
@@ -46,6 +51,13 @@ final class RecordFeed {
                 && heldCheckpoints.element().getSequence() <= decisions.getLoggedSequence()) {
             deliverRecord(heldCheckpoints.remove().getRecord());
         }
+    }
+
+    /**
+     * Returns the sequence number of the latest {@code stage_resolved} record that was delivered.
+     */
+    long getResolvedSequence() {
+        return resolvedSequence;
     }
 
     private void deliverRecord(MetadataRecord record) {

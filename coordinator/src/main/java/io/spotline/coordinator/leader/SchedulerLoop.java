@@ -1,8 +1,10 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.ControlConnection;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -33,26 +36,29 @@ final class SchedulerLoop {
 
     private final Scheduler scheduler;
     private final SchedulerConfig config;
-    private final long restoreEpoch;
+    private final MetadataState state;
+    private final long tenureId;
     private final LeaderClock clock;
     private final RecordAppender appender;
     private final RecordFeed feed;
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
     private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId =
             new HashMap<>();
+    private final Map<Long, Long> sentSequencesByWorkerId = new HashMap<>();
     private final Set<Runnable> queryCancellations = ConcurrentHashMap.newKeySet();
     private volatile boolean isStopped;
 
     SchedulerLoop(
             Scheduler scheduler,
             SchedulerConfig config,
-            long restoreEpoch,
+            MetadataState state,
             LeaderClock clock,
             RecordAppender appender,
             DecisionWriter decisions) {
         this.scheduler = scheduler;
         this.config = config;
-        this.restoreEpoch = restoreEpoch;
+        this.state = state;
+        tenureId = state.getPosition().getTenureId();
         this.clock = clock;
         this.appender = appender;
         feed =
@@ -91,13 +97,26 @@ final class SchedulerLoop {
             case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
                 ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
                 if (connection != null) {
-                    connection.sendMessage(message);
+                    connection.sendMessage(addResolvedPosition(workerId, message));
                 }
             }
             case SchedulerCommand.ProposeRecords(var records) -> appender.proposeRecords(records);
             case SchedulerCommand.LogMessage(long jobId, String message) ->
                     appender.proposeLogMessage(jobId, message);
         }
+    }
+
+    /** Tells a worker from which records its next work derives, if that has changed. */
+    private LeaderMessage addResolvedPosition(long workerId, LeaderMessage message) {
+        long sequence = feed.getResolvedSequence();
+        if (message.getTasksCount() + message.getTransfersCount() == 0
+                || Objects.equals(sentSequencesByWorkerId.put(workerId, sequence), sequence)) {
+            return message;
+        }
+        return message.toBuilder()
+                .setResolvedPosition(
+                        StatePosition.newBuilder().setTenureId(tenureId).setSequence(sequence))
+                .build();
     }
 
     private void handleEvent(SchedulerEvent event) {
@@ -122,10 +141,14 @@ final class SchedulerLoop {
         long workerId = registration.getPeer().getWorkerId();
         LeaderMessage.Builder firstMessage =
                 LeaderMessage.newBuilder().setLeaderEpoch(config.leaderEpoch());
-        if (registration.getLeaderEpoch() < restoreEpoch && registration.getJobIdsCount() > 0) {
-            // Its partitions may derive from digests that the restored metadata does not have.
-            // It deletes them and registers again.
-            LOG.info("worker {} predates the recovery", Identifiers.formatId(workerId));
+        if (registration.getJobIdsCount() > 0
+                && !state.containsPosition(registration.getResolvedPosition())) {
+            // A recovery or a quorum with outdated disks has lost digests from which the worker's
+            // partitions may derive. It deletes its jobs and their position, and registers again.
+            LOG.warn(
+                    "worker {} holds results of metadata that was lost",
+                    Identifiers.formatId(workerId));
+            firstMessage.setResolvedPosition(StatePosition.getDefaultInstance());
             connection.sendMessage(
                     firstMessage.addAllEndedJobIds(registration.getJobIdsList()).build());
             connection.close();
@@ -136,6 +159,7 @@ final class SchedulerLoop {
         if (superseded != null) {
             superseded.close();
         }
+        sentSequencesByWorkerId.remove(workerId);
         connection.sendMessage(firstMessage.build());
         handleEvent(new SchedulerEvent.WorkerRegistered(registration));
     }
@@ -154,6 +178,7 @@ final class SchedulerLoop {
         actions.add(
                 () -> {
                     if (connectionsByWorkerId.remove(workerId, connection)) {
+                        sentSequencesByWorkerId.remove(workerId);
                         handleEvent(new SchedulerEvent.WorkerLost(workerId));
                     }
                 });

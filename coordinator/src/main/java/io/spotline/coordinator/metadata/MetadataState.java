@@ -44,7 +44,7 @@ public final class MetadataState {
     private long tenureId;
     private long sequence;
     private long leaderEpoch;
-    private long restoreEpoch;
+
     private long evictionSequence;
     private long decisionNumberHint;
 
@@ -69,7 +69,6 @@ public final class MetadataState {
     private void startTenure(TenureStart start) {
         if (start.hasRestoredState()) {
             applyImage(start.getRestoredState());
-            restoreEpoch = start.getLeaderEpoch();
         }
         earlierPositions.add(getPosition());
         if (earlierPositions.size() > MAX_EARLIER_POSITION_COUNT) {
@@ -156,7 +155,6 @@ public final class MetadataState {
                 .setPosition(getPosition())
                 .addAllEarlierPositions(usableBaseSequence == 0 ? earlierPositions : List.of())
                 .setLeaderEpoch(leaderEpoch)
-                .setRestoreEpoch(restoreEpoch)
                 .setEvictionSequence(evictionSequence)
                 .setDecisionNumberHint(decisionNumberHint)
                 .build();
@@ -183,7 +181,7 @@ public final class MetadataState {
         tenureId = image.getPosition().getTenureId();
         sequence = image.getPosition().getSequence();
         leaderEpoch = image.getLeaderEpoch();
-        restoreEpoch = image.getRestoreEpoch();
+
         evictionSequence = image.getEvictionSequence();
         decisionNumberHint = image.getDecisionNumberHint();
     }
@@ -206,11 +204,6 @@ public final class MetadataState {
 
     public synchronized long getLeaderEpoch() {
         return leaderEpoch;
-    }
-
-    /** Returns the leader epoch that last replaced the state with the decision log's, or 0. */
-    public synchronized long getRestoreEpoch() {
-        return restoreEpoch;
     }
 
     public synchronized long getDecisionNumberHint() {
