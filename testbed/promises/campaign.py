@@ -1,0 +1,94 @@
+"""Prepares a workload, and runs seeds in parallel, each in its own namespaces."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from promises.history import Json
+from promises.summary import format_result
+from promises.workload import Workload
+
+RUN_TIMEOUT_SECONDS = 420
+
+
+def run_in_namespaces(workload: Workload, directory: Path, arguments: list[str]) -> str:
+    """Run the `record` command. Return its error output if it fails."""
+    directory.mkdir(parents=True)
+    command = [
+        "timeout",
+        "--signal=KILL",
+        str(RUN_TIMEOUT_SECONDS),
+        "unshare",
+        *(["--map-root-user"] if os.geteuid() else []),
+        "--mount",
+        "--net",
+        "--pid",
+        "--mount-proc",
+        "--kill-child",
+        sys.executable,
+        "-m",
+        "promises",
+        "record",
+        f"--installation={workload.installation}",
+        f"--workload={workload.directory}",
+        f"--directory={directory}",
+        *arguments,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    return (
+        f"exit_code={result.returncode}: {result.stderr[-2000:]}"
+        if result.returncode
+        else ""
+    )
+
+
+def prepare_workload(workload: Workload) -> None:
+    """Create the workload and its failure-free results, unless they exist."""
+    workload.create_aot_cache()
+    if workload.expected_file.exists():
+        return
+    workload.create_files()
+    if error := run_in_namespaces(
+        workload, workload.directory / "baseline", ["--faults="]
+    ):
+        raise RuntimeError(f"the failure-free run failed: {error}")
+    shutil.rmtree(workload.directory / "baseline")
+
+
+def run_seeds(
+    workload: Workload,
+    directory: Path,
+    seeds: list[int],
+    parallel_count: int,
+    arguments: list[str],
+    keeps_all: bool = False,
+) -> list[Json]:
+    """Return the result of each seed. Only the histories of failed runs are kept."""
+
+    def run_seed(seed: int) -> Json:
+        run_directory = directory / f"seed-{seed}"
+        if error := run_in_namespaces(
+            workload, run_directory, [f"--seed={seed}", *arguments]
+        ):
+            result: Json = {
+                "seed": seed,
+                "violations": {"incomplete_run": [error]},
+                "counts": {},
+            }
+        else:
+            result = json.loads((run_directory / "result.json").read_text())
+        with (directory / "results.jsonl").open("a") as file:
+            file.write(json.dumps(result) + "\n")
+        if result["violations"] or keeps_all:
+            print(f"{format_result(result)}\n  history: {run_directory}", flush=True)
+        else:
+            print(format_result(result), flush=True)
+            shutil.rmtree(run_directory)
+        return result
+
+    with ThreadPoolExecutor(parallel_count) as executor:
+        return list(executor.map(run_seed, seeds))

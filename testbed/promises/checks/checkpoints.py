@@ -1,0 +1,171 @@
+"""Promises 2 and 3: what a saved checkpoint consists of, and that progress stays."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from promises.checks.timeline import (
+    CHECKPOINT_PREFIX,
+    Job,
+    LoggedRecord,
+    Timeline,
+    get_earliest_effect_time,
+)
+
+
+def list_object_paths(record: LoggedRecord) -> list[str]:
+    directory = f"{CHECKPOINT_PREFIX}{record.fields['job_id']}/{record.fields['stage']}"
+    return [
+        f"{directory}/{index}-{object_id}"
+        for index, object_id in enumerate(record.fields["object_ids"])
+    ]
+
+
+def list_saved_records(job: Job) -> list[LoggedRecord]:
+    return [
+        record
+        for stage in range(len(job.stages))
+        if (record := job.find_record("saved", stage))
+    ]
+
+
+def get_cover_time(
+    job: Job, stage: int, get_time: Callable[[LoggedRecord], float]
+) -> float:
+    """Return when saved checkpoints and finished sinks covered all consumers of `stage`."""
+    consumer_times = []
+    for consumer in job.list_consumers(stage):
+        is_sink = not job.list_consumers(consumer)
+        record = job.find_record("stage_completed" if is_sink else "saved", consumer)
+        own_time = get_time(record) if record else math.inf
+        consumer_times.append(min(own_time, get_cover_time(job, consumer, get_time)))
+    return max(consumer_times, default=math.inf)
+
+
+def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
+    """The store has acknowledged an object for every partition before the record."""
+    for job in timeline.jobs:
+        for record in list_saved_records(job):
+            stage = record.fields["stage"]
+            paths = list_object_paths(record)
+            completed = job.find_record("stage_completed", stage)
+            if (
+                not completed
+                or completed.earliest > record.earliest
+                or len(completed.fields["digests"]) != len(paths)
+            ):
+                yield f"{job}: checkpoint stage={stage} lacks a digest or an object per partition"
+            for path in paths:
+                write_times = [
+                    get_earliest_effect_time(write)
+                    for write in timeline.writes.get(path, [])
+                ]
+                is_unlogged = not write_times and timeline.was_store_restarted(
+                    job.submission.time
+                )
+                if (
+                    min(write_times, default=math.inf) > record.latest
+                    and not is_unlogged
+                ):
+                    yield f"{job}: {path} was not stored when its checkpoint was saved"
+
+
+def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
+    """Only objects of a saved checkpoint are read, and they exist until its release."""
+    for request in timeline.requests:
+        if request.operation != "GET_OBJECT" or not request.path.startswith(
+            CHECKPOINT_PREFIX
+        ):
+            continue
+        job_id, stage_name, _ = request.path.removeprefix(CHECKPOINT_PREFIX).split("/")
+        job, stage = timeline.jobs_by_id.get(job_id), int(stage_name)
+        record = job.find_record("saved", stage) if job else None
+        if not job or not record or record.earliest > request.start:
+            yield f"{request.path} was read at {request.start:.3f}, before its checkpoint was saved"
+            continue
+        is_repair = timeline.was_checkpoint_corrupted(job, stage)
+        if request.path not in list_object_paths(record) and not is_repair:
+            yield f"{job}: {request.path} was read, but its checkpoint does not list it"
+        release_time = min(
+            job.get_earliest_time("released", stage), job.get_earliest_time("ended")
+        )
+        if request.status == 404 and request.end < release_time and not is_repair:
+            yield f"{job}: {request.path} of a saved checkpoint was absent"
+
+
+def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
+    """A saved checkpoint is deleted only when later ones cover it, or the job is decided."""
+    deletion_times: dict[str, float] = {}
+    for deletion in timeline.deletions:
+        deletion_times[deletion.path] = min(
+            deletion.end, deletion_times.get(deletion.path, math.inf)
+        )
+    for job in timeline.jobs:
+        for record in list_saved_records(job):
+            stage = record.fields["stage"]
+            release_time = max(
+                job.get_earliest_time("released", stage),
+                get_cover_time(job, stage, lambda covering: covering.earliest),
+            )
+            allowed_time = min(
+                release_time,
+                job.get_earliest_time("ended"),
+                job.get_earliest_time("commit"),
+            )
+            deletion_time = min(
+                deletion_times.get(path, math.inf) for path in list_object_paths(record)
+            )
+            if deletion_time < allowed_time and not timeline.was_checkpoint_corrupted(
+                job, stage
+            ):
+                yield f"{job}: checkpoint stage={stage} was deleted at {deletion_time:.3f}, while it was needed"
+
+
+def check_checkpoint_reports(timeline: Timeline) -> Iterator[str]:
+    """A checkpoint is reported as saved only once it is logged, and never withdrawn."""
+    for job in timeline.jobs:
+        reports = [
+            (call, report)
+            for call, report in job.observations
+            if "checkpoints" in report
+        ]
+        for stage in range(len(job.stages)):
+            saved_time = min(
+                (
+                    call.end
+                    for call, report in reports
+                    if report["checkpoints"][stage] == "saved"
+                ),
+                default=math.inf,
+            )
+            if saved_time + timeline.tolerance < job.get_earliest_time("saved", stage):
+                yield f"{job}: checkpoint stage={stage} was reported as saved before it was logged"
+            for call, report in reports:
+                state = report["checkpoints"][stage]
+                if call.start > saved_time and state not in ("saved", "released"):
+                    yield f"{job}: the saved checkpoint stage={stage} went back to state={state}"
+        if (
+            job.get_final_state() == "completed"
+            and job.find_record("repaired")
+            and not job.final_report.get("corrupt_checkpoint_partition_count")
+        ):
+            yield f"{job}: a checkpoint was repaired, but the report shows no corruption"
+
+
+def check_no_rollback(timeline: Timeline) -> Iterator[str]:
+    """No task of a saved stage, or of one that saved stages cover, is leased again.
+
+    A task can start long after its lease. The lease is certainly later than the record
+    if the task's worker process is younger than the record.
+    """
+    for job in timeline.jobs:
+        if timeline.was_checkpoint_corrupted(job):
+            continue
+        for event in job.task_events:
+            stage = job.find_stage(event.operator)
+            record = job.find_record("saved", stage)
+            safe_time = min(
+                record.latest if record else math.inf,
+                get_cover_time(job, stage, lambda covering: covering.latest),
+            )
+            if timeline.start_times[event.process] > safe_time + timeline.tolerance:
+                yield f"{job}: stage={stage} was saved or covered at {safe_time:.3f}, and ran on the later {event.process}"

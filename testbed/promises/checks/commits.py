@@ -1,0 +1,161 @@
+"""Promise 1: exact output that appears once and at once, and the commit invariant."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from promises.checks.timeline import DECISION_PREFIX, Timeline
+from promises.outputs import MANIFEST_NAME
+
+
+def check_output_bytes(timeline: Timeline) -> Iterator[str]:
+    """Whatever a reader sees equals the reference and the failure-free run."""
+    for read in timeline.output_reads:
+        for error in read.errors:
+            yield f"output={read.uri}: {error}"
+        if job := timeline.jobs_by_id.get(read.job_id):
+            expected = timeline.settings.expected_files.get(
+                job.submission.kind, read.files
+            )
+            if differences := {
+                path for path, _ in expected.items() ^ read.files.items()
+            }:
+                yield f"{job}: {len(differences)} files, such as {min(differences)}, differ from the failure-free run"
+
+
+def check_output_visibility(timeline: Timeline) -> Iterator[str]:
+    """Only a job that completes is visible: before it is reported so, and from then on."""
+    for read in timeline.output_reads:
+        job = timeline.jobs_by_id.get(read.job_id)
+        if read.job_id and not (job and job.submission.output_uri == read.uri):
+            yield f"output={read.uri} has a manifest of the foreign job_id={read.job_id}"
+        elif job and job.get_final_state() != "completed":
+            yield f"{job} has visible output, but its final state is {job.get_final_state()}"
+    for job in timeline.jobs:
+        reads = [
+            read
+            for read in timeline.output_reads
+            if read.uri == job.submission.output_uri
+        ]
+        visible_time = min(
+            [
+                job.get_first_reply_time("completed"),
+                *(read.end for read in reads if read.job_id in job.ids),
+            ]
+        )
+        later_reads = [read for read in reads if read.start > visible_time]
+        if any(read.job_id not in job.ids for read in later_reads):
+            yield f"{job} was completed or visible at {visible_time:.3f}, and not visible later"
+        if (
+            len(
+                {
+                    str(read.files)
+                    for read in later_reads
+                    if read.job_id in job.ids and not read.errors
+                }
+            )
+            > 1
+        ):
+            yield f"{job}: the output changed after its publication"
+
+
+def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
+    """The logged commit precedes the publication and lists its files, which then stay."""
+    for job in timeline.jobs:
+        uri = job.submission.output_uri
+        reads = [read for read in timeline.output_reads if read.job_id in job.ids]
+        if not reads:
+            continue
+        prefix = uri.removeprefix("s3://") + "/"
+        manifest_writes = timeline.writes.get(prefix + MANIFEST_NAME, [])
+        if len(manifest_writes) > 1:
+            yield f"{job}: the manifest was written {len(manifest_writes)} times"
+        publication_time = min(
+            [read.end + timeline.tolerance for read in reads]
+            + [write.start for write in manifest_writes]
+        )
+        commit = job.find_record("commit")
+        if not commit or commit.earliest > publication_time:
+            yield f"{job} was published at {publication_time:.3f}, before its commit was logged"
+            continue
+        commits = {
+            str(record.fields)
+            for record in job.records
+            if record.fields["kind"] == "commit"
+        }
+        if len(commits) > 1:
+            yield f"{job} has {len(commits)} different commit records"
+        if not uri.startswith("s3:"):
+            continue
+        objects = reads[0].objects
+        if sorted(name.split("/")[-2] for name in objects) != sorted(
+            commit.fields["object_ids"]
+        ):
+            yield f"{job}: the manifest's objects differ from those of the commit record"
+        published = {prefix + name for name in [MANIFEST_NAME, *objects]}
+        for deletion in timeline.deletions:
+            if deletion.path in published:
+                yield f"{job}: the published object {deletion.path} was deleted"
+
+
+def check_output_reservation(timeline: Timeline) -> Iterator[str]:
+    """A path belongs to one job at a time, and is refused only if it has another job."""
+    accepted_jobs = [job for job in timeline.jobs if job.ids]
+    for first, second in itertools.combinations(accepted_jobs, 2):
+        if first.submission.output_uri != second.submission.output_uri:
+            continue
+        acceptance_time = max(
+            first.get_first_reply_time(), second.get_first_reply_time()
+        )
+        if all(
+            job.get_final_state() == "completed"
+            or any(
+                call.start > acceptance_time
+                and report["state"] not in ("failed", "cancelled")
+                for call, report in job.observations
+            )
+            for job in (first, second)
+        ):
+            yield f"{first} and {second} held the same output path at the same time"
+    for job in timeline.jobs:
+        for call in job.select_calls("submit", 409):
+            if not any(
+                other is not job
+                and other.submission.output_uri == job.submission.output_uri
+                and other.submission.time < call.end
+                and other.get_first_reply_time("failed", "cancelled") > call.start
+                for other in accepted_jobs
+            ):
+                yield f"{job} was refused with code={call.code}, although its output path was free"
+
+
+def check_decision_log(timeline: Timeline) -> Iterator[str]:
+    """Entries are consecutive, immutable and consistent, and no fenced leader appends."""
+    for decision in timeline.decisions:
+        if decision.error:
+            yield f"entry number={decision.number} is unreadable: {decision.error}"
+    for previous, decision in itertools.pairwise(timeline.decisions):
+        if decision.number != previous.number + 1:
+            yield f"entry number={previous.number + 1} is absent"
+        if (
+            decision.group_epoch < previous.group_epoch
+            or 0 < decision.leader_epoch < previous.leader_epoch
+        ):
+            yield f"entry number={decision.number} is from an older epoch than its predecessor"
+    for path, writes in timeline.writes.items():
+        if path.startswith(DECISION_PREFIX) and len(writes) > 1:
+            yield f"{path} was overwritten"
+    for deletion in timeline.deletions:
+        if deletion.path.startswith(DECISION_PREFIX):
+            yield f"{deletion.path} was deleted"
+    for job in timeline.jobs:
+        for record in job.records:
+            first = job.find_record(
+                "stage_completed", record.fields.get("stage", math.inf)
+            )
+            if (
+                first
+                and record.fields["kind"] == "stage_completed"
+                and first.fields != record.fields
+            ):
+                yield f"{job}: stage={record.fields['stage']} was logged with two sets of digests"

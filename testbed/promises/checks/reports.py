@@ -1,0 +1,138 @@
+"""Promises 4 and 5, cleanup, and the absence of internal errors."""
+
+import math
+from collections.abc import Iterator
+
+from promises.api_client import TERMINAL_STATES
+from promises.checks.timeline import Timeline
+
+# The default worker timeout of 3 s, and 1 s of slack.
+STALL_DETECTION_SECONDS = 4
+WALL_TIME_TOLERANCE_SECONDS = 1
+DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
+
+
+def list_shortages(
+    timeline: Timeline, min_worker_count: int
+) -> list[tuple[float, float]]:
+    """Return the periods in which fewer than `min_worker_count` worker processes existed."""
+    periods: list[tuple[float, float]] = []
+    processes: set[str] = set()
+    start = -math.inf
+    for event in timeline.process_events:
+        if not event.process.startswith("worker"):
+            continue
+        was_short = len(processes) < min_worker_count
+        # A node has one process at a time, so a start after a power loss replaces it.
+        node_name = event.process.split("-")[0]
+        if event.step == "start":
+            processes.add(node_name)
+        else:
+            processes.discard(node_name)
+        if was_short and len(processes) >= min_worker_count:
+            periods.append((start, event.time))
+        elif not was_short:
+            start = event.time
+    return (
+        [*periods, (start, math.inf)] if len(processes) < min_worker_count else periods
+    )
+
+
+def check_stalls(timeline: Timeline) -> Iterator[str]:
+    """In a shortage of workers a job is stalled with a reason, and a new one never completes."""
+    for job in timeline.jobs:
+        for start, end in list_shortages(timeline, job.submission.min_worker_count):
+            detection_time = start + STALL_DETECTION_SECONDS
+            for call, report in job.observations:
+                if call.start < detection_time or call.end > end - timeline.tolerance:
+                    continue
+                if report["state"] == "running":
+                    yield f"{job} was running with fewer than min_worker_count={job.submission.min_worker_count} workers, by {call.operation}"
+                elif (
+                    report["state"] == "completed"
+                    and job.submission.time > detection_time
+                ):
+                    yield f"{job} completed without ever having enough workers"
+        for call, report in job.observations:
+            if (
+                call.operation == "get"
+                and report["state"] == "stalled"
+                and not report.get("stall_reason")
+            ):
+                yield f"{job} was stalled without a reason"
+
+
+def check_accounting(timeline: Timeline) -> Iterator[str]:
+    """Wall time agrees with the clients' clock, and compute time with the task log."""
+    clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
+    tolerance = WALL_TIME_TOLERANCE_SECONDS + 2 * max(clock_steps, default=0)
+    for job in timeline.jobs:
+        if job.get_final_state() != "completed":
+            continue
+        max_wall_seconds = job.get_first_reply_time("completed") - job.submission.time
+        finish_times: dict[tuple[int, int], float] = {}
+        for event in job.task_events:
+            task = (job.find_stage(event.operator), event.partition_index)
+            if event.step == "end":
+                finish_times[task] = min(event.time, finish_times.get(task, math.inf))
+        min_wall_seconds = (
+            max(finish_times.values(), default=0) - job.get_first_reply_time()
+        )
+        wall_seconds = job.final_report.get("wall_seconds", 0)
+        if (
+            wall_seconds <= 0
+            or not min_wall_seconds - tolerance
+            <= wall_seconds
+            <= max_wall_seconds + tolerance
+        ):
+            yield f"{job}: wall_seconds={wall_seconds}, expected {min_wall_seconds:.2f} to {max_wall_seconds:.2f}"
+        min_compute_seconds = len(finish_times) * job.submission.delay_millis / 1000
+        # A lost attempt is charged until its loss is detected, beside its replacement.
+        max_compute_seconds = 2 * timeline.settings.slot_count * max_wall_seconds
+        compute_seconds = job.final_report.get("compute_seconds", 0)
+        if not min_compute_seconds <= compute_seconds <= max_compute_seconds:
+            yield f"{job}: compute_seconds={compute_seconds}, expected {min_compute_seconds:.2f} to {max_compute_seconds:.2f}"
+
+
+def check_cleanup(timeline: Timeline) -> Iterator[str]:
+    """An ended job leaves no object in the store, except uploads that arrived after its end."""
+    for path in timeline.final_state.temporary_objects:
+        job = next(
+            (job for job_id, job in timeline.jobs_by_id.items() if job_id in path), None
+        )
+        if job is None:
+            yield f"{path} belongs to no job"
+            continue
+        ended = (
+            job.find_record("ended")
+            if job.get_final_state() in TERMINAL_STATES
+            else None
+        )
+        upload_time = max(
+            (write.end for write in timeline.writes.get(path, [])), default=math.inf
+        )
+        if ended and upload_time < ended.earliest:
+            yield f"{job} has ended, and {path} remains"
+
+
+def check_internal_errors(timeline: Timeline) -> Iterator[str]:
+    """Without a fault of a disk, no process exits and nothing reports an error or corruption."""
+    damaged_nodes = {
+        target.split("-")[0]
+        for fault in timeline.select_faults(*DISK_FAULTS)
+        for target in fault.targets
+    }
+    for event in timeline.process_events:
+        if event.step == "exit" and event.process.split("-")[0] not in damaged_nodes:
+            yield f"{event.process} exited: {event.detail}"
+    for call in timeline.calls:
+        if call.code == "internal_error":
+            yield f"{call.operation} got internal_error at {call.address}: {call.message}"
+    for key, lines in timeline.final_state.job_logs.items():
+        for line in lines:
+            if "scheduler" in line.lower() and "Exception" in line:
+                yield f"job={key}: {line[:500]}"
+    if not timeline.select_faults("partition_corruption", "checkpoint_corruption"):
+        for job in timeline.jobs:
+            if any(name.startswith("corrupt_") for name in job.final_report):
+                yield f"{job} reports corrupt data, although none was corrupted"

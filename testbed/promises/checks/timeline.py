@@ -1,0 +1,207 @@
+"""Indexes a history by job, and bounds the time of each decision."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from promises.history import (
+    Call,
+    Decision,
+    Fault,
+    FinalState,
+    History,
+    Json,
+    OutputRead,
+    ProcessEvent,
+    Settings,
+    StoreRequest,
+    Submission,
+    TaskEvent,
+)
+
+DECISION_PREFIX = "cluster/state/decisions/"
+CHECKPOINT_PREFIX = "cluster/state/checkpoints/"
+DELETE_OPERATIONS = ("DELETE_OBJECT", "DELETE_OBJECTS")
+WRITE_OPERATIONS = ("PUT_OBJECT", "COMPLETE_MULTIPART_UPLOAD")
+
+
+@dataclass
+class LoggedRecord:
+    """A record that entered the decision log between `earliest` and `latest`."""
+
+    fields: Json
+    earliest: float
+    latest: float
+
+
+@dataclass
+class Job:
+    submission: Submission
+    stages: list[Json]
+    ids: set[str] = field(default_factory=set)
+    calls: list[Call] = field(default_factory=list)
+    observations: list[tuple[Call, Json]] = field(default_factory=list)
+    records: list[LoggedRecord] = field(default_factory=list)
+    task_events: list[TaskEvent] = field(default_factory=list)
+    final_report: Json = field(default_factory=dict)
+
+    def __str__(self) -> str:
+        return f"job={self.submission.key} id={','.join(sorted(self.ids))} kind={self.submission.kind}"
+
+    def get_final_state(self) -> str:
+        return str(self.final_report.get("state", "absent"))
+
+    def select_calls(self, operation: str, status: int | None = None) -> list[Call]:
+        return [
+            call
+            for call in self.calls
+            if call.operation == operation and status in (None, call.status)
+        ]
+
+    def find_record(self, kind: str, stage: int | None = None) -> LoggedRecord | None:
+        for record in self.records:
+            if record.fields["kind"] == kind and stage in (
+                None,
+                record.fields.get("stage"),
+            ):
+                return record
+        return None
+
+    def get_earliest_time(self, kind: str, stage: int | None = None) -> float:
+        record = self.find_record(kind, stage)
+        return record.earliest if record else math.inf
+
+    def get_first_reply_time(self, *states: str) -> float:
+        """Return when a client first saw the job in one of `states`, or in any state."""
+        return min(
+            (
+                call.end
+                for call, report in self.observations
+                if not states or report["state"] in states
+            ),
+            default=math.inf,
+        )
+
+    def list_consumers(self, stage_index: int) -> list[int]:
+        return [
+            index
+            for index, stage in enumerate(self.stages)
+            if any(
+                source.get("stage_index", 0) == stage_index
+                for source in stage.get("inputs", [])
+            )
+        ]
+
+    def find_stage(self, operator: str) -> int:
+        return next(
+            index
+            for index, stage in enumerate(self.stages)
+            if operator in stage["operator_names"]
+        )
+
+
+class Timeline:
+    def __init__(self, history: History) -> None:
+        (self.settings,) = history.select_events(Settings)
+        (self.final_state,) = history.select_events(FinalState)
+        self.tolerance = self.settings.clock_tolerance
+        self.calls = history.select_events(Call)
+        self.faults = history.select_events(Fault)
+        self.output_reads = history.select_events(OutputRead)
+        self.process_events = sorted(
+            history.select_events(ProcessEvent), key=lambda event: event.time
+        )
+        self.start_times = {
+            event.process: event.time
+            for event in self.process_events
+            if event.step == "start"
+        }
+        self.decisions = sorted(
+            history.select_events(Decision), key=lambda decision: decision.number
+        )
+        self.requests = history.select_events(StoreRequest)
+        self.writes: dict[str, list[StoreRequest]] = defaultdict(list)
+        for request in self.requests:
+            if request.operation in WRITE_OPERATIONS and request.status == 200:
+                self.writes[request.path].append(request)
+        self.deletions = [
+            request
+            for request in self.requests
+            if request.operation in DELETE_OPERATIONS and request.status in (200, 204)
+        ]
+        jobs_by_key = {
+            submission.key: Job(submission, self.settings.stages[submission.kind])
+            for submission in history.select_events(Submission)
+        }
+        self.jobs = list(jobs_by_key.values())
+        for call in self.calls:
+            if call.key:
+                jobs_by_key[call.key].calls.append(call)
+            for report in call.reports:
+                job = jobs_by_key[call.key or report["name"]]
+                job.ids.add(report["job_id"])
+                job.observations.append((call, report))
+        for report in self.final_state.reports:
+            jobs_by_key[report["name"]].final_report = report
+        for event in history.select_events(TaskEvent):
+            jobs_by_key[event.key].task_events.append(event)
+        records = self.list_logged_records()
+        for record in records:
+            if record.fields["kind"] == "submitted":
+                jobs_by_key[record.fields["key"]].ids.add(record.fields["job_id"])
+        self.jobs_by_id = {job_id: job for job in self.jobs for job_id in job.ids}
+        for record in records:
+            if record.fields["job_id"] in self.jobs_by_id:
+                self.jobs_by_id[record.fields["job_id"]].records.append(record)
+
+    def list_logged_records(self) -> list[LoggedRecord]:
+        """A killed store can apply a write without logging it; its neighbors then bound it."""
+        writes = {
+            int(path.removeprefix(DECISION_PREFIX)): requests[0]
+            for path, requests in self.writes.items()
+            if path.startswith(DECISION_PREFIX)
+        }
+        records = []
+        earliest = -math.inf
+        for decision in self.decisions:
+            if decision.number in writes:
+                earliest = max(
+                    earliest, get_earliest_effect_time(writes[decision.number])
+                )
+            latest = min(
+                (
+                    write.end
+                    for number, write in writes.items()
+                    if number >= decision.number
+                ),
+                default=math.inf,
+            )
+            records += [
+                LoggedRecord(fields, earliest, latest) for fields in decision.records
+            ]
+        return records
+
+    def select_faults(self, *names: str) -> list[Fault]:
+        return [fault for fault in self.faults if fault.name in names]
+
+    def was_store_restarted(self, after: float) -> bool:
+        return any(
+            process.startswith("store") and start > after
+            for process, start in self.start_times.items()
+        )
+
+    def was_checkpoint_corrupted(self, job: Job, stage: int | None = None) -> bool:
+        suffix = "" if stage is None else f"{stage}/"
+        prefixes = tuple(f"{CHECKPOINT_PREFIX}{job_id}/{suffix}" for job_id in job.ids)
+        return any(
+            path.startswith(prefixes)
+            for fault in self.select_faults("checkpoint_corruption")
+            for path in fault.targets
+        )
+
+
+def get_earliest_effect_time(request: StoreRequest) -> float:
+    """A held or delayed request takes effect in the last second before its end."""
+    if request.fault in ("HOLD_BEFORE", "DELAY"):
+        return max(request.start, request.end - 1)
+    return request.start

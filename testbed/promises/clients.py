@@ -1,0 +1,428 @@
+"""Concurrent clients that submit, poll, cancel and read jobs, and the final audit."""
+
+import contextlib
+import hashlib
+import io
+import json
+import random
+import subprocess
+import tempfile
+import time
+import zipfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.api_client import TERMINAL_STATES, ApiClient
+from promises.decision_log import decode_decision
+from promises.history import (
+    FinalState,
+    Json,
+    OutputRead,
+    Recorder,
+    Settings,
+    Submission,
+)
+from promises.outputs import MANIFEST_NAME, OutputReader, list_files
+from promises.workload import CHANGED_INPUT_PATH, Workload, format_input_lines
+
+CLIENT_COUNT = 3
+WORKER_COUNT = 4
+SLOTS_PER_WORKER = 2
+STORE_URI = "s3://cluster/state"
+# The length of the fault-free period after which an unfinished job is a violation.
+COMPLETION_TIMEOUT_SECONDS = 120
+CLEANUP_TIMEOUT_SECONDS = 20
+POLICIES = (
+    ("adaptive",) * 4
+    + ("checkpoint-all",) * 4
+    + (
+        "lineage",
+        "young-daly",
+        "checkpoint-only",
+        "copies-2",
+        "copies-3",
+    )
+)
+
+
+@dataclass(frozen=True)
+class Deployment:
+    coordinator_addresses: list[str]
+    store_address: str
+    # A directory that all processes share, for file:// outputs.
+    output_directory: Path | None = None
+    clock_tolerance: float = 0
+
+
+def wait_until(is_satisfied: Callable[[], object], timeout: float) -> bool:
+    deadline = time.monotonic() + timeout
+    while not is_satisfied():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+class Clients:
+    def __init__(
+        self, seed: int, workload: Workload, deployment: Deployment, recorder: Recorder
+    ) -> None:
+        self.seed = seed
+        self.workload = workload
+        self.deployment = deployment
+        self.recorder = recorder
+        self.store = workload.create_store_client(deployment.store_address)
+        self.output_reader = OutputReader(self.store)
+        self.requests = workload.read_requests()
+        self.submissions: dict[str, Submission] = {}
+        self.submissions_by_job_id: dict[str, Submission] = {}
+        self.completed_job_ids: set[str] = set()
+        self.accepts_new_jobs = True
+        self.deadline = float("inf")
+        stages = {
+            kind: request["graph"]["stages"] for kind, request in self.requests.items()
+        }
+        recorder.record_event(
+            Settings(
+                seed,
+                deployment.clock_tolerance,
+                WORKER_COUNT * SLOTS_PER_WORKER,
+                workload.read_expected_files(),
+                stages,
+            )
+        )
+
+    def create_api_client(self) -> ApiClient:
+        return ApiClient(
+            self.deployment.coordinator_addresses,
+            self.workload.credentials,
+            self.recorder,
+        )
+
+    def is_expired(self) -> bool:
+        return time.time() > self.deadline
+
+    def start_fault_free_period(self) -> None:
+        self.accepts_new_jobs = False
+        self.deadline = time.time() + COMPLETION_TIMEOUT_SECONDS
+
+    def find_cluster_errors(self, api: ApiClient) -> list[str]:
+        """Describe how the cluster differs from a complete and idle one."""
+        call, cluster = api.call_leader("cluster", "GET /v1/cluster")
+        if call.status != 200:
+            return [f"no leader answers: status={call.status} {call.message}"]
+        errors = []
+        roles = sorted(member["role"] for member in cluster["coordinators"])
+        if roles != ["follower"] * (len(api.addresses) - 1) + ["leader"]:
+            errors.append(f"the coordinators have roles={roles}")
+        workers = cluster.get("workers", [])
+        if len(workers) != WORKER_COUNT:
+            errors.append(f"worker_count={len(workers)}, expected {WORKER_COUNT}")
+        return errors + [
+            f"a worker is not idle and empty: {worker}"
+            for worker in workers
+            if worker.get("stored_bytes") or worker.get("running_task_count")
+        ]
+
+    def wait_for_cluster(self) -> None:
+        api = self.create_api_client()
+        if not wait_until(lambda: not self.find_cluster_errors(api), 120):
+            raise RuntimeError(
+                f"the cluster did not start: {self.find_cluster_errors(api)}"
+            )
+        self.store.send_request(
+            "PUT", CHANGED_INPUT_PATH, body=b"".join(format_input_lines())
+        )
+
+    def get_kind(self, job_id: str) -> str:
+        submission = self.submissions_by_job_id.get(job_id)
+        return submission.kind if submission else ""
+
+    def record_output(self, uri: str) -> OutputRead | None:
+        """Read an output and record the result. Return None if the store is unreachable."""
+        try:
+            result = self.output_reader.read_output(uri, self.get_kind)
+        except OSError:
+            return None
+        self.recorder.record_event(result)
+        return result
+
+    def submit_job(
+        self, api: ApiClient, submission: Submission, jar_variant: int = 0
+    ) -> str:
+        """Return the job's id, or an empty string after a refusal."""
+        if submission.key not in self.submissions:
+            self.submissions[submission.key] = submission
+            self.recorder.record_event(submission)
+        jar = io.BytesIO(self.workload.jar.read_bytes())
+        with zipfile.ZipFile(jar, "a") as archive:
+            archive.comment = str(jar_variant).encode()
+        jar_sha256 = hashlib.sha256(jar.getvalue()).hexdigest()
+        jar_path = f"/v1/jars/{jar_sha256}"
+        if (
+            api.retry_call(self.is_expired, "find_jar", f"GET {jar_path}")[0].status
+            != 200
+        ):
+            api.retry_call(
+                self.is_expired, "put_jar", f"PUT {jar_path}", body=jar.getvalue()
+            )
+        template = self.requests[submission.kind]
+        request = template | {
+            "idempotency_key": submission.key,
+            "name": submission.key,
+            "jar_sha256": jar_sha256,
+            "output_uri": submission.output_uri,
+            "arguments": template["arguments"]
+            | {"tag": submission.key, "delay_millis": str(submission.delay_millis)},
+            "options": {
+                "policy": submission.policy,
+                "min_worker_count": submission.min_worker_count,
+            },
+        }
+        body = json.dumps(request).encode()
+        _, reply = api.retry_call(
+            self.is_expired, "submit", "POST /v1/jobs", submission.key, body
+        )
+        job_id = str(reply.get("job_id", ""))
+        if job_id:
+            self.submissions_by_job_id[job_id] = submission
+        return job_id
+
+    def follow_job(
+        self, api: ApiClient, job_id: str, cancel_time: float = float("inf")
+    ) -> str:
+        """Poll a job and its output until it ends. Return its last state."""
+        submission = self.submissions_by_job_id[job_id]
+        route = f"/v1/jobs/{job_id}"
+        state, is_visible = "", False
+        while state not in TERMINAL_STATES and not self.is_expired():
+            if time.time() > cancel_time:
+                cancel_time = float("inf")
+                api.retry_call(
+                    self.is_expired, "cancel", f"POST {route}/cancel", submission.key
+                )
+            call, report = api.call_leader("get", f"GET {route}", submission.key)
+            if call.status == 404:
+                break
+            state = report.get("state", state)
+            if not is_visible or state in TERMINAL_STATES:
+                output = self.record_output(submission.output_uri)
+                is_visible = bool(output and output.job_id)
+            time.sleep(0.02 if state == "committing" else 0.12)
+        if state == "completed":
+            self.completed_job_ids.add(job_id)
+        return state
+
+    def choose_submission(self, generator: random.Random, key: str) -> Submission:
+        kinds = ["ordered", "chain", "nondeterministic", "throwing"]
+        kind = generator.choices(kinds, [6, 7, 3, 1])[0]
+        if key == "client0-job1":
+            kind = "changed_input"
+        output_uri = f"s3://output/{key}"
+        if generator.random() < 0.3 and self.deployment.output_directory:
+            output_uri = f"file://{self.deployment.output_directory}/{key}"
+        return Submission(
+            key,
+            kind,
+            output_uri,
+            generator.choice(POLICIES),
+            generator.choices([1, 2, 3, WORKER_COUNT + 1], [9, 6, 4, 1])[0],
+            generator.choice([10, 40, 100, 200]),
+            time.time(),
+        )
+
+    def run_job(
+        self, api: ApiClient, generator: random.Random, submission: Submission
+    ) -> str:
+        jar_variant = generator.randrange(4)
+        cancel_delay = (
+            generator.uniform(0, 4) if generator.random() < 0.15 else float("inf")
+        )
+        if submission.min_worker_count > WORKER_COUNT:
+            cancel_delay = 3
+        repeats_submission = generator.random() < 0.3
+        job_id = self.submit_job(api, submission, jar_variant)
+        if not job_id:
+            return "refused"
+        if submission.kind == "changed_input":
+            # The length stays the same, so only the ETag shows the change.
+            content = b"".join(format_input_lines()).swapcase()
+            time.sleep(generator.uniform(0, 1))
+            with contextlib.suppress(OSError):
+                self.store.send_request("PUT", CHANGED_INPUT_PATH, body=content)
+        state = self.follow_job(api, job_id, time.time() + cancel_delay)
+        if repeats_submission:
+            self.submit_job(api, submission, jar_variant)
+        return state
+
+    def run_client(self, client_index: int) -> None:
+        """Run jobs one after the other, and at least one in the fault-free period."""
+        apis = [self.create_api_client(), self.create_api_client()]
+        job_index, previous_uri, previous_state = 0, "", ""
+        is_last_job = False
+        while not is_last_job and not self.is_expired():
+            is_last_job = not self.accepts_new_jobs
+            if is_last_job and client_index > 0:
+                return
+            key = f"client{client_index}-job{job_index}"
+            generator = random.Random(f"{self.seed}-{key}")
+            submission = self.choose_submission(generator, key)
+            reuse_probability = 0.1 if previous_state == "completed" else 0.7
+            if is_last_job:
+                submission.kind, submission.min_worker_count = "ordered", WORKER_COUNT
+                submission.delay_millis = 10
+            elif generator.random() < reuse_probability and previous_uri:
+                submission.output_uri = previous_uri
+            submissions = [submission]
+            if generator.random() < 0.2:
+                submissions.append(self.choose_submission(generator, f"{key}-rival"))
+                submissions[1].output_uri = submission.output_uri
+            generators = [random.Random(generator.random()) for _ in submissions]
+            with ThreadPoolExecutor() as executor:
+                states = list(executor.map(self.run_job, apis, generators, submissions))
+            previous_state = "completed" if "completed" in states else states[0]
+            previous_uri = "" if previous_state == "refused" else submission.output_uri
+            job_index += 1
+
+    def run_reader(self, address: str) -> None:
+        """List the jobs at one coordinator, so that a former leader gets requests too."""
+        api = self.create_api_client()
+        while self.accepts_new_jobs:
+            api.send_request(address, "list", "GET /v1/jobs")
+            time.sleep(0.25)
+
+    def run_load(self, inject_faults: Callable[[], None]) -> None:
+        """Run the clients during `inject_faults` and the fault-free period after it."""
+        with ThreadPoolExecutor(16) as executor:
+            futures = [
+                executor.submit(self.run_client, index) for index in range(CLIENT_COUNT)
+            ]
+            futures += [
+                executor.submit(self.run_reader, address)
+                for address in self.deployment.coordinator_addresses
+            ]
+            try:
+                inject_faults()
+            finally:
+                self.start_fault_free_period()
+            for future in futures:
+                future.result()
+        self.record_final_state()
+
+    def run_baseline(self) -> dict[str, dict[str, str]]:
+        """Run each deterministic job without faults. Return the digests of its files."""
+        self.start_fault_free_period()
+        api = self.create_api_client()
+        expected_files = {}
+        for kind in ("ordered", "chain", "changed_input"):
+            submission = Submission(
+                kind, kind, f"s3://output/{kind}", "lineage", 1, 0, time.time()
+            )
+            job_id = self.submit_job(api, submission)
+            state = job_id and self.follow_job(api, job_id)
+            output = self.record_output(submission.output_uri)
+            if state != "completed" or not output or output.errors:
+                raise RuntimeError(
+                    f"the failure-free run of kind={kind} has state={state!r} and output={output}"
+                )
+            expected_files[kind] = output.files
+        return expected_files
+
+    def list_temporary_objects(self, outputs: list[OutputRead]) -> list[str]:
+        published = {
+            f"{output.uri.removeprefix('s3://')}/{name}"
+            for output in outputs
+            for name in [MANIFEST_NAME, *output.objects]
+        }
+        paths = self.store.list_objects("cluster/state/checkpoints/")
+        paths += [
+            path for path in self.store.list_objects("output/") if path not in published
+        ]
+        if directory := self.deployment.output_directory:
+            with contextlib.suppress(FileNotFoundError):
+                paths += [
+                    name for name in list_files(directory) if name.startswith(".")
+                ]
+        return paths
+
+    def download_output(self, output: OutputRead) -> None:
+        """Record what `spotline get` makes of an output."""
+        download = OutputRead(
+            output.uri, time.time(), 0, output.job_id, objects=output.objects
+        )
+        with tempfile.TemporaryDirectory() as directory:
+            result = subprocess.run(
+                [
+                    self.workload.launcher,
+                    "get",
+                    output.uri,
+                    f"{directory}/output",
+                    f"--coordinators={','.join(self.deployment.coordinator_addresses)}",
+                    f"--credentials={self.workload.credentials}",
+                ],
+                env=self.workload.create_environment(self.deployment.store_address),
+                capture_output=True,
+                text=True,
+                check=False,
+            )
+            for name, path in list_files(Path(directory, "output")).items():
+                if name != MANIFEST_NAME:
+                    download.files[name] = hashlib.sha256(path.read_bytes()).hexdigest()
+        if result.returncode != 0:
+            download.errors.append(f"spotline get failed: {result.stderr}")
+        download.end = time.time()
+        self.recorder.record_event(download)
+
+    def record_final_state(self) -> None:
+        api = self.create_api_client()
+        reports: list[Json] = []
+        job_logs = {}
+        for job in api.retry_call(self.is_expired, "list", "GET /v1/jobs")[1].get(
+            "jobs", []
+        ):
+            route = f"GET /v1/jobs/{job['job_id']}"
+            reports += api.retry_call(self.is_expired, "get", route, job["name"])[
+                0
+            ].reports
+            entries = api.retry_call(self.is_expired, "logs", f"{route}/logs")[1].get(
+                "entries", []
+            )
+            job_logs[job["name"]] = [
+                f"{entry['epoch_seconds']:.3f} {entry['message']}" for entry in entries
+            ]
+            self.submissions_by_job_id[job["job_id"]] = self.submissions[job["name"]]
+        uris = sorted(
+            {submission.output_uri for submission in self.submissions.values()}
+        )
+        outputs = [self.output_reader.read_output(uri, self.get_kind) for uri in uris]
+        for output in outputs:
+            self.recorder.record_event(output)
+        if published := [
+            output
+            for output in outputs
+            if output.job_id and output.uri.startswith("s3:")
+        ]:
+            self.download_output(random.Random(self.seed).choice(published))
+        wait_until(
+            lambda: not self.find_cluster_errors(api),
+            max(5, self.deadline - time.time()),
+        )
+        wait_until(
+            lambda: not self.list_temporary_objects(outputs), CLEANUP_TIMEOUT_SECONDS
+        )
+        self.recorder.record_event(
+            FinalState(
+                time.time(),
+                reports,
+                job_logs,
+                self.find_cluster_errors(api),
+                self.list_temporary_objects(outputs),
+            )
+        )
+        for path in self.store.list_objects("cluster/state/decisions/"):
+            content = self.store.read_object(path) or b""
+            self.recorder.record_event(
+                decode_decision(int(path.rsplit("/", 1)[1]), content)
+            )

@@ -1,0 +1,160 @@
+package promises;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.Emitter;
+import io.spotline.api.Job;
+import io.spotline.api.Pipeline;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32;
+
+/** The checker's jobs. The argument {@code kind} selects one; reference.py has their results. */
+public final class CheckedJob implements Job {
+    /** The payload makes a stage large enough to have several partitions. */
+    record Row(long id, long key, double value, String payload) {
+        Row withKey(long newKey) {
+            return new Row(id, newKey, value, payload);
+        }
+
+        String formatLine() {
+            CRC32 checksum = new CRC32();
+            checksum.update(payload.getBytes(StandardCharsets.UTF_8));
+            return id + "\t" + key + "\t" + checksum.getValue();
+        }
+    }
+
+    record KeyCount(long key, long count) {}
+
+    private static final long MODULUS = 1_000_003;
+
+    @Override
+    public void define(Pipeline pipeline) {
+        TaskLog log =
+                new TaskLog(
+                        pipeline.getArgument("tag"),
+                        Long.parseLong(pipeline.getArgument("delay_millis")));
+        Dataset<Row> rows =
+                log.addProbe(pipeline.readTsv(pipeline.getArgument("input"), Row.class), "read");
+        String kind = pipeline.getArgument("kind");
+        switch (kind) {
+            case "ordered" -> defineOrdered(rows, log);
+            case "chain", "changed_input" -> defineChain(rows, log);
+            case "nondeterministic" -> defineNondeterministic(rows, log);
+            case "throwing" -> defineThrowing(rows, log);
+            default -> throw new IllegalArgumentException("kind=" + kind + " is unknown");
+        }
+    }
+
+    /** Every output depends on the order of records. */
+    private static void defineOrdered(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> sums =
+                rows.keyByLong(Row::key)
+                        .reduceByKey(
+                                (left, right) ->
+                                        new Row(
+                                                left.id(),
+                                                left.key(),
+                                                left.value() + right.value(),
+                                                left.payload()));
+        log.addProbe(sums, "sums").writeText("sums", row -> row.formatLine() + "\t" + row.value());
+        rows.keyByLong(row -> row.key() % 101)
+                .groupByKey(String.class, CheckedJob::emitFirstValueAndOrderHash)
+                .writeText("firsts", line -> line);
+        rows.keyByLong(row -> row.key() % 1009)
+                .topByKey(2, Comparator.comparingLong(row -> row.id() % 3))
+                .writeText("top", Row::formatLine);
+        log.addProbe(rows.sortByLong(row -> row.key() % 7), "sorted")
+                .writeText("sorted", Row::formatLine);
+        Dataset<Row> repartitioned = log.addProbe(rows.repartition(), "repartitioned");
+        repartitioned
+                .mapWithIndex(String.class, (index, row) -> index + "\t" + row.formatLine())
+                .writeText("indexed", line -> line);
+        log.addProbe(repartitioned.sample(0.3, 7), "sampled").writeText("sampled", Row::formatLine);
+    }
+
+    private static void emitFirstValueAndOrderHash(
+            Long key, Iterable<Row> values, Emitter<String> output) {
+        long orderHash = 0;
+        for (Row row : values) {
+            orderHash = (orderHash * 31 + row.id()) % MODULUS;
+        }
+        output.emit(key + "\t" + values.iterator().next().id() + "\t" + orderHash);
+    }
+
+    /** A long lineage with an early sink, a diamond and a broadcast. */
+    private static void defineChain(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> early = mixKeys(mixKeys(rows, log, "mix1"), log, "mix2");
+        early.writeText("early", Row::formatLine);
+        Dataset<Row> late = mixKeys(mixKeys(early, log, "mix3"), log, "mix4");
+        Dataset<Row> joined =
+                late.keyByLong(Row::id)
+                        .join(
+                                early.keyByLong(Row::id),
+                                Row.class,
+                                (left, right) -> left.withKey(left.key() + right.key()));
+        Dataset<KeyCount> counts =
+                early.keyByLong(row -> row.key() % 13).countByKey(KeyCount.class, KeyCount::new);
+        Dataset<Row> counted =
+                log.addProbe(joined, "joined")
+                        .keyByLong(row -> row.key() % 13)
+                        .join(
+                                counts.keyByLong(KeyCount::key).broadcast(),
+                                Row.class,
+                                (row, count) -> row.withKey(row.key() + count.count()));
+        mixKeys(counted, log, "mix5").writeText("final", Row::formatLine);
+    }
+
+    /** Makes each key depend on all rows of its group, so one lost row changes many others. */
+    private static Dataset<Row> mixKeys(Dataset<Row> rows, TaskLog log, String probeName) {
+        Dataset<Row> mixed =
+                rows.keyByLong(row -> row.key() % 997)
+                        .groupByKey(
+                                Row.class,
+                                (Long key, Iterable<Row> values, Emitter<Row> output) -> {
+                                    long keySum = 0;
+                                    for (Row row : values) {
+                                        keySum += row.key();
+                                    }
+                                    for (Row row : values) {
+                                        output.emit(
+                                                row.withKey((keySum * 31 + row.id()) % MODULUS));
+                                    }
+                                });
+        return log.addProbe(mixed, probeName);
+    }
+
+    /** Each attempt tags its rows with its partition index and a random number. */
+    private static void defineNondeterministic(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> tagged =
+                rows.<Row>mapPartitions(
+                                Row.class,
+                                partitionIndex -> {
+                                    long tag =
+                                            ((long) partitionIndex << 32)
+                                                    + ThreadLocalRandom.current()
+                                                            .nextLong(1L << 32);
+                                    return (row, output) -> output.emit(row.withKey(tag));
+                                })
+                        .named("random-tag");
+        Dataset<Row> shuffled = log.addProbe(tagged.keyByLong(Row::id).getValues(), "shuffled");
+        shuffled.writeText("early", Row::formatLine);
+        log.addProbe(shuffled.keyByLong(row -> row.id() / 3).getValues(), "reshuffled")
+                .writeText("final", Row::formatLine);
+    }
+
+    /** Fails after another output has been uploaded. */
+    private static void defineThrowing(Dataset<Row> rows, TaskLog log) {
+        rows.writeText("early", Row::formatLine);
+        mixKeys(rows, log, "mix1")
+                .filter(
+                        row -> {
+                            if (row.id() == 4242) {
+                                throw new IllegalStateException("injected failure at id=4242");
+                            }
+                            return true;
+                        })
+                .named("throwing-filter")
+                .writeText("final", Row::formatLine);
+    }
+}

@@ -1,0 +1,58 @@
+package promises;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.Emitter;
+import io.spotline.api.PartitionProcessor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import promises.CheckedJob.Row;
+
+/** Appends the start and end of each task attempt to the file {@code $PROMISES_TASK_LOG}. */
+record TaskLog(String tag, long delayMillis) {
+    /** Returns {@code rows} unchanged, after an operator that logs and sleeps per partition. */
+    Dataset<Row> addProbe(Dataset<Row> rows, String name) {
+        String operatorName = "probe-" + name;
+        return rows.mapPartitions(Row.class, index -> createProbe(operatorName, index))
+                .named(operatorName);
+    }
+
+    private PartitionProcessor<Row, Row> createProbe(String operatorName, int partitionIndex) {
+        appendLine(operatorName, partitionIndex, "start");
+        return new PartitionProcessor<>() {
+            @Override
+            public void process(Row row, Emitter<Row> output) {
+                output.emit(row);
+            }
+
+            @Override
+            public void finish(Emitter<Row> output) {
+                try {
+                    Thread.sleep(delayMillis);
+                } catch (InterruptedException exception) {
+                    Thread.currentThread().interrupt();
+                    throw new IllegalStateException(exception);
+                }
+                appendLine(operatorName, partitionIndex, "end");
+            }
+        };
+    }
+
+    /** Uses the monotonic clock, which injected clock steps do not affect. */
+    private void appendLine(String operatorName, int partitionIndex, String step) {
+        String line =
+                "%s %s %d %s %d\n"
+                        .formatted(tag, operatorName, partitionIndex, step, System.nanoTime());
+        try {
+            Files.writeString(
+                    Path.of(System.getenv("PROMISES_TASK_LOG")),
+                    line,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

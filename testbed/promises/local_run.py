@@ -1,0 +1,124 @@
+"""One run on this machine, inside its own mount, network and PID namespaces."""
+
+import json
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from promises import network
+from promises.clients import WORKER_COUNT, Clients, Deployment
+from promises.faults import (
+    DISK_SIZE,
+    ClusterFaults,
+    Reservations,
+    list_fault_names,
+    run_faults,
+    set_clock_offset,
+)
+from promises.history import Recorder
+from promises.nodes import Node
+from promises.workload import Workload
+
+COORDINATOR_COUNT = 3
+
+
+def find_libfaketime() -> Path:
+    for path in Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"):
+        return path
+    raise RuntimeError("clock steps need libfaketime (the Debian package of that name)")
+
+
+def choose_fault_names(seed: int) -> list[str]:
+    """Enable a few kinds of fault per run, so that each occurs often in that run."""
+    if seed % 20 == 19:
+        # Only in such a run can the loss of work in a failover be detected.
+        return ["coordinator_kill"]
+    generator = random.Random(seed)
+    names = generator.sample(list_fault_names(ClusterFaults), generator.randint(3, 6))
+    return names + generator.sample(
+        ["worker_kill", "leader_step_fault", "network_partition"], 1
+    )
+
+
+def mount_disk(directory: Path) -> Path:
+    directory.mkdir(exist_ok=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", directory],
+        check=True,
+    )
+    return directory
+
+
+def run_seed(
+    seed: int,
+    workload: Workload,
+    directory: Path,
+    fault_names: list[str],
+    fault_seconds: float,
+) -> None:
+    """Record a history in `directory`. Without faults, record the expected output."""
+    recorder = Recorder(directory)
+    disks = mount_disk(directory / "disks")
+    # Workers on loopback use another handshake, so some runs have no separate addresses.
+    uses_loopback = "network_partition" not in fault_names and seed % 3 == 0
+    names = ["store"]
+    names += [f"coordinator{index}" for index in range(COORDINATOR_COUNT)]
+    names += [f"worker{index}" for index in range(WORKER_COUNT)]
+    addresses = [
+        f"127.0.0.1:{7000 + 10 * index}"
+        if uses_loopback
+        else f"{network.SUBNET}.{10 + index}:7000"
+        for index in range(len(names))
+    ]
+    deployment = Deployment(
+        addresses[1 : 1 + COORDINATOR_COUNT],
+        addresses[0],
+        mount_disk(disks / "outputs"),
+    )
+    nodes = [
+        Node(name, address, mount_disk(disks / name), workload, deployment, recorder)
+        for name, address in zip(names, addresses, strict=True)
+    ]
+    network.run_ip_commands(["link set lo up"])
+    if not uses_loopback:
+        network.connect_nodes(nodes)
+    for node in nodes:
+        if "clock_step" in fault_names and node.role != "store":
+            set_clock_offset(node, 0)
+            node.environment |= {
+                "LD_PRELOAD": str(find_libfaketime()),
+                "FAKETIME_TIMESTAMP_FILE": str(node.disk.with_suffix(".clock")),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "FAKETIME_DISABLE_SHM": "1",
+                "NO_FAKE_STAT": "1",
+            }
+        node.start_process()
+    clients = Clients(seed, workload, deployment, recorder)
+    clients.wait_for_cluster()
+    if not fault_names:
+        workload.expected_file.write_text(json.dumps(clients.run_baseline()))
+        return
+
+    def inject_faults() -> None:
+        end_time = time.time() + fault_seconds
+        reservations = Reservations()
+        with ThreadPoolExecutor() as executor:
+            futures = [
+                executor.submit(
+                    run_faults,
+                    ClusterFaults(
+                        random.Random(f"{seed}-{index}"), nodes, clients, reservations
+                    ),
+                    fault_names,
+                    end_time,
+                )
+                for index in range(2)
+            ]
+            for future in futures:
+                future.result()
+
+    clients.run_load(inject_faults)

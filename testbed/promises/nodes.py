@@ -1,0 +1,156 @@
+"""The processes of a cluster, each under a supervisor that restarts it."""
+
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from promises.clients import SLOTS_PER_WORKER, STORE_URI, Deployment
+from promises.history import ProcessEvent, Recorder
+from promises.workload import Workload
+
+NOTICE_SECONDS = 2
+
+
+class Node:
+    """One store, coordinator or worker, with a disk that outlives its processes."""
+
+    def __init__(
+        self,
+        name: str,
+        address: str,
+        disk: Path,
+        workload: Workload,
+        deployment: Deployment,
+        recorder: Recorder,
+    ) -> None:
+        self.name = name
+        self.role = name.rstrip("0123456789")
+        self.address = address
+        self.host, self.port = address.split(":")
+        self.disk = disk
+        self.data_directory = disk / "data"
+        self.workload = workload
+        self.deployment = deployment
+        self.recorder = recorder
+        self.environment = workload.create_environment(deployment.store_address)
+        self.command_prefix: Sequence[str] = ()
+        self.generator = random.Random(f"{recorder.directory.name}-{name}")
+        self.process: subprocess.Popen[bytes] | None = None
+        self.process_name = ""
+        # docs/coordinators.md: if a member with a corrupt disk exits, delete its data.
+        self.erases_disk_after_exit = False
+        self.lock = threading.RLock()
+
+    def create_arguments(self) -> list[str]:
+        common = [
+            f"--coordinators={','.join(self.deployment.coordinator_addresses)}",
+            f"--credentials={self.workload.credentials}",
+        ]
+        if self.role == "coordinator":
+            return [*common, f"--address={self.address}", f"--store={STORE_URI}"]
+        endpoint = [f"--host={self.host}", f"--port={self.port}"]
+        if self.role == "store":
+            return [
+                *endpoint,
+                "--bucket=cluster",
+                "--bucket=output",
+                "--bucket=mutable",
+                f"--serve=input={self.workload.input_directory}",
+                f"--serve=view={self.data_directory}",
+                f"--request-log={self.recorder.directory / self.process_name}.requests",
+            ]
+        # Small budgets make operators and fetches spill, which must not change any byte.
+        return [
+            *common,
+            *endpoint,
+            f"--pool={self.name}",
+            f"--cores={SLOTS_PER_WORKER}",
+            "--memory=256m",
+            f"--notice={NOTICE_SECONDS}s",
+            f"--memory-budget={self.generator.choice(['1m', '4m', '128m'])}",
+            f"--fetch-budget={self.generator.choice(['256k', '32m'])}",
+            "--disk-budget=400m",
+        ]
+
+    def start_process(self) -> None:
+        with self.lock:
+            if self.process:
+                return
+            self.data_directory.mkdir(parents=True, exist_ok=True)
+            self.process_name = f"{self.name}-{time.time_ns() // 10**6 % 10**8}"
+            log_path = self.recorder.directory / self.process_name
+            arguments = [
+                self.role,
+                f"--data-directory={self.data_directory}",
+                *self.create_arguments(),
+            ]
+            self.recorder.record_event(
+                ProcessEvent(
+                    self.process_name,
+                    "start",
+                    time.time(),
+                    clock_offset=time.time() - time.monotonic(),
+                )
+            )
+            with log_path.with_suffix(".log").open("w") as log:
+                self.process = subprocess.Popen(
+                    [*self.command_prefix, self.workload.launcher, *arguments],
+                    env=self.environment | {"PROMISES_TASK_LOG": f"{log_path}.tasks"},
+                    cwd=self.recorder.directory,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                )
+            threading.Thread(
+                target=self.supervise_process, args=[self.process], daemon=True
+            ).start()
+
+    def supervise_process(self, process: subprocess.Popen[bytes]) -> None:
+        exit_code = process.wait()
+        with self.lock:
+            if self.process is not process:
+                return
+            log = (self.recorder.directory / f"{self.process_name}.log").read_text(
+                errors="replace"
+            )
+            detail = f"exit_code={exit_code}: {log[-500:]}"
+            self.recorder.record_event(
+                ProcessEvent(self.process_name, "exit", time.time(), detail)
+            )
+        time.sleep(0.5)
+        with self.lock:
+            if self.process is process:
+                self.process = None
+                if self.erases_disk_after_exit:
+                    self.erase_disk()
+                self.start_process()
+
+    def stop_process(self, notice_seconds: float = 0) -> None:
+        """Send SIGKILL, after SIGTERM if `notice_seconds` is positive."""
+        with self.lock:
+            process, self.process = self.process, None
+            if not process:
+                return
+            if notice_seconds:
+                process.terminate()
+                deadline = time.monotonic() + notice_seconds
+                while process.poll() is None and time.monotonic() < deadline:
+                    time.sleep(0.02)
+            process.kill()
+            process.wait()
+            self.recorder.record_event(
+                ProcessEvent(self.process_name, "stop", time.time())
+            )
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with self.lock:
+            if self.process:
+                self.process.send_signal(number)
+
+    def erase_disk(self) -> None:
+        shutil.rmtree(self.data_directory, ignore_errors=True)

@@ -1,0 +1,152 @@
+"""The input of the jobs in CheckedJob.java, and their results computed in memory."""
+
+import base64
+import functools
+import math
+import random
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+ROW_COUNT = 9000
+MODULUS = 1_000_003
+SAMPLE_FRACTION = 0.3
+
+# The lines of each output of a job, in the order of its part files.
+Outputs = dict[str, list[str]]
+
+
+class Row(NamedTuple):
+    id: int
+    key: int
+    value: float
+    payload: str
+
+    def format_line(self) -> str:
+        return f"{self.id}\t{self.key}\t{zlib.crc32(self.payload.encode())}"
+
+
+@functools.cache
+def generate_rows() -> list[Row]:
+    """Return rows with skewed keys, and values whose sum depends on the order."""
+    generator = random.Random(1)
+    return [
+        Row(
+            row_id,
+            int(6000 * generator.random() ** 3),
+            generator.uniform(-1, 1) * 10 ** generator.randint(-6, 6),
+            base64.b64encode(generator.randbytes(300)).decode(),
+        )
+        for row_id in generator.sample(range(ROW_COUNT), ROW_COUNT)
+    ]
+
+
+def group_rows(rows: list[Row], get_key: Callable[[Row], int]) -> dict[int, list[Row]]:
+    groups = defaultdict(list)
+    for row in rows:
+        groups[get_key(row)].append(row)
+    return groups
+
+
+def format_lines(rows: Iterable[Row]) -> list[str]:
+    return [row.format_line() for row in rows]
+
+
+def mix_keys(rows: list[Row]) -> list[Row]:
+    mixed = []
+    for group in group_rows(rows, lambda row: row.key % 997).values():
+        key_sum = sum(row.key for row in group)
+        mixed += [row._replace(key=(key_sum * 31 + row.id) % MODULUS) for row in group]
+    return mixed
+
+
+def compare_chain(outputs: Outputs) -> dict[str, bool]:
+    early = mix_keys(mix_keys(generate_rows()))
+    early_keys = {row.id: row.key for row in early}
+    counts = Counter(row.key % 13 for row in early)
+    counted = []
+    for row in mix_keys(mix_keys(early)):
+        key = row.key + early_keys[row.id]
+        counted.append(row._replace(key=key + counts[key % 13]))
+    return {
+        "early": sorted(outputs["early"]) == sorted(format_lines(early)),
+        "final": sorted(outputs["final"]) == sorted(format_lines(mix_keys(counted))),
+    }
+
+
+def are_sums_correct(lines: list[str]) -> bool:
+    groups = group_rows(generate_rows(), lambda row: row.key)
+    sums = dict(line.rsplit("\t", 1) for line in lines)
+    return len(lines) == len(groups) and all(
+        math.isclose(
+            float(sums.get(group[0].format_line(), "nan")),
+            math.fsum(row.value for row in group),
+            rel_tol=0,
+            abs_tol=len(group) * 2**-52 * math.fsum(abs(row.value) for row in group),
+        )
+        for group in groups.values()
+    )
+
+
+def compare_ordered(outputs: Outputs) -> dict[str, bool]:
+    rows = generate_rows()
+    firsts = []
+    for key, group in group_rows(rows, lambda row: row.key % 101).items():
+        order_hash = 0
+        for row in group:
+            order_hash = (order_hash * 31 + row.id) % MODULUS
+        firsts.append(f"{key}\t{group[0].id}\t{order_hash}")
+    top = [
+        row
+        for group in group_rows(rows, lambda row: row.key % 1009).values()
+        for row in sorted(group, key=lambda row: row.id % 3)[:2]
+    ]
+    indexes = [int(line.split("\t", 1)[0]) for line in outputs["indexed"]]
+    repartitioned = [line.split("\t", 1)[1] for line in outputs["indexed"]]
+    sample = set(outputs["sampled"])
+    deviation = math.sqrt(ROW_COUNT * SAMPLE_FRACTION * (1 - SAMPLE_FRACTION))
+    return {
+        "sums": are_sums_correct(outputs["sums"]),
+        "firsts": sorted(outputs["firsts"]) == sorted(firsts),
+        "top": sorted(outputs["top"]) == sorted(format_lines(top)),
+        "sorted": outputs["sorted"]
+        == format_lines(sorted(rows, key=lambda row: row.key % 7)),
+        "indexed": indexes == list(range(ROW_COUNT))
+        and sorted(repartitioned) == sorted(format_lines(rows)),
+        "sampled": outputs["sampled"]
+        == [line for line in repartitioned if line in sample]
+        and abs(len(sample) - ROW_COUNT * SAMPLE_FRACTION) < 5 * deviation,
+    }
+
+
+def compare_nondeterministic(outputs: Outputs) -> dict[str, bool]:
+    """Each row occurs once, and all rows of a source partition are from one attempt."""
+    rows = [line.split("\t") for line in outputs["early"]]
+    tags = {int(row[1]) for row in rows}
+    return {
+        "early": sorted(int(row[0]) for row in rows) == list(range(ROW_COUNT))
+        and len(tags) == len({tag >> 32 for tag in tags}),
+        "final": sorted(outputs["final"]) == sorted(outputs["early"]),
+    }
+
+
+def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
+    """Return a description of each difference between `outputs` and the reference."""
+    compare_outputs = {
+        "ordered": compare_ordered,
+        "chain": compare_chain,
+        "changed_input": compare_chain,
+        "nondeterministic": compare_nondeterministic,
+    }.get(kind)
+    if compare_outputs is None:
+        return [f"a job of kind={kind} has no valid output"]
+    try:
+        results = compare_outputs(outputs)
+    except (KeyError, ValueError, IndexError) as error:
+        return [f"an output is absent or malformed: {error!r}"]
+    return [
+        f"output={name} differs from the reference"
+        for name in outputs
+        if not results.get(name)
+    ]

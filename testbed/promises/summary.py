@@ -1,0 +1,80 @@
+"""Verifies recorded histories, and counts what they exercised."""
+
+import json
+from collections import Counter
+from pathlib import Path
+
+from promises.checks import find_violations
+from promises.checks.timeline import CHECKPOINT_PREFIX, Timeline
+from promises.history import Json, read_history
+
+MAX_PRINTED_MESSAGE_COUNT = 3
+
+
+def count_events(timeline: Timeline) -> Counter[str]:
+    counts = Counter(f"fault.{fault.name}" for fault in timeline.faults)
+    counts["calls"] = len(timeline.calls)
+    counts["output_reads"] = len(timeline.output_reads)
+    counts["store_requests"] = len(timeline.requests)
+    counts["decisions"] = len(timeline.decisions)
+    counts["process_starts"] = len(timeline.start_times)
+    counts["checkpoint_reads"] = sum(
+        request.operation == "GET_OBJECT" and request.path.startswith(CHECKPOINT_PREFIX)
+        for request in timeline.requests
+    )
+    for job in timeline.jobs:
+        counts[f"job.{job.get_final_state()}"] += 1
+        counts[f"kind.{job.submission.kind}.{job.get_final_state()}"] += 1
+        counts["task_attempts"] += sum(
+            event.step == "start" for event in job.task_events
+        )
+        counts["stalled_jobs"] += any(
+            report["state"] == "stalled" for _, report in job.observations
+        )
+        counts.update(
+            {
+                name: value
+                for name, value in job.final_report.items()
+                if name.endswith("_count")
+            }
+        )
+    return counts
+
+
+def verify_run(directories: list[Path]) -> Json:
+    history = read_history(directories)
+    timeline = Timeline(history)
+    return {
+        "seed": timeline.settings.seed,
+        "violations": find_violations(history),
+        "counts": count_events(timeline),
+    }
+
+
+def format_result(result: Json) -> str:
+    counts = result["counts"]
+    fault_names = [
+        name.removeprefix("fault.") for name in counts if name.startswith("fault.")
+    ]
+    verdict = "FAILED" if result["violations"] else "passed"
+    lines = [
+        f"seed={result['seed']} {verdict}: "
+        + f"{counts.get('job.completed', 0)} jobs completed; faults: {' '.join(fault_names)}"
+    ]
+    for name, messages in result["violations"].items():
+        lines += [
+            f"  {name} ({len(messages)}): {message}"
+            for message in messages[:MAX_PRINTED_MESSAGE_COUNT]
+        ]
+    return "\n".join(lines)
+
+
+def print_totals(results: list[Json]) -> int:
+    """Print the sums over `results`. Return the exit code."""
+    totals: Counter[str] = sum(
+        (Counter(result["counts"]) for result in results), Counter()
+    )
+    failed_count = sum(bool(result["violations"]) for result in results)
+    print(json.dumps(totals, sort_keys=True))
+    print(f"{len(results) - failed_count} passed, {failed_count} failed")
+    return 1 if failed_count else 0

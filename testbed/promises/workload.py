@@ -1,0 +1,179 @@
+"""The files that all runs of one build share: jar, input, graphs and credentials."""
+
+import gzip
+import http.server
+import json
+import os
+import secrets
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from promises.history import Json
+from promises.reference import generate_rows
+from promises.store_client import REGION, StoreClient
+
+JOB_KINDS = ("ordered", "chain", "nondeterministic", "throwing", "changed_input")
+CHANGED_INPUT_PATH = "mutable/rows.tsv"
+
+
+class SubmissionCapture(http.server.BaseHTTPRequestHandler):
+    """A mock coordinator that accepts every jar, and saves and refuses every submission."""
+
+    requests: dict[str, Json]
+
+    def send_json(self, status: int, body: Json) -> None:
+        content = json.dumps(body).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+    def do_GET(self) -> None:
+        self.send_json(200, {"role": "leader"} if self.path == "/health" else {})
+
+    def do_PUT(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_json(200, {})
+
+    def do_POST(self) -> None:
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.requests[request["arguments"]["kind"]] = request
+        self.send_json(400, {"code": "invalid_request", "message": "captured"})
+
+    def log_message(self, *arguments: object) -> None:
+        """Suppress the access log."""
+
+
+class Workload:
+    def __init__(self, directory: Path, installation: Path) -> None:
+        self.directory = directory
+        self.installation = installation
+        self.launcher = str(installation / "bin/spotline")
+        self.credentials = directory / "credentials"
+        self.input_directory = directory / "input"
+        self.jar = directory / "jobs.jar"
+        self.requests_file = directory / "requests.json"
+        self.expected_file = directory / "expected.json"
+        self.secret_file = directory / "store-secret"
+
+    def create_environment(self, store_address: str) -> dict[str, str]:
+        """Return the whole environment of a Spotline process."""
+        return {
+            "PATH": os.environ["PATH"],
+            "JAVA_HOME": os.environ["JAVA_HOME"],
+            "AWS_ACCESS_KEY_ID": "checker",
+            "AWS_SECRET_ACCESS_KEY": self.secret_file.read_text(),
+            "AWS_REGION": REGION,
+            "AWS_ENDPOINT_URL": f"http://{store_address}",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            # The processes are short-lived, so the optimizing compiler only costs CPU time.
+            "SPOTLINE_JVM_OPTIONS": "-XX:TieredStopAtLevel=1",
+        }
+
+    def create_store_client(self, store_address: str) -> StoreClient:
+        return StoreClient(store_address, "checker", self.secret_file.read_text())
+
+    def read_requests(self) -> dict[str, Json]:
+        """Return a SubmitRequest for each job kind."""
+        return dict(json.loads(self.requests_file.read_text()))
+
+    def read_expected_files(self) -> dict[str, dict[str, str]]:
+        return (
+            json.loads(self.expected_file.read_text())
+            if self.expected_file.exists()
+            else {}
+        )
+
+    def create_files(self) -> None:
+        self.input_directory.mkdir(parents=True)
+        self.secret_file.touch(mode=0o600)
+        self.secret_file.write_text(secrets.token_hex(16))
+        lines = format_input_lines()
+        for name, start, end in (
+            ("a.tsv", 0, 5000),
+            ("b.tsv.gz", 5000, 5600),
+            ("c.tsv", 5600, 5601),
+            ("d.tsv", 5601, len(lines)),
+        ):
+            content = b"".join(lines[start:end])
+            (self.input_directory / name).write_bytes(
+                gzip.compress(content) if name.endswith(".gz") else content
+            )
+        tools = Path(os.environ["JAVA_HOME"]) / "bin"
+        classes = self.directory / "classes"
+        sources = (Path(__file__).parent / "jobs").glob("*.java")
+        for command in (
+            [
+                tools / "javac",
+                "-cp",
+                self.installation / "lib/*",
+                "-d",
+                classes,
+                *sources,
+            ],
+            [tools / "jar", "--create", "--file", self.jar, "-C", classes, "."],
+            [self.launcher, "credentials", "create", self.credentials],
+        ):
+            subprocess.run(
+                list(map(str, command)), check=True, stdout=subprocess.DEVNULL
+            )
+        self.capture_requests()
+
+    def create_aot_cache(self) -> None:
+        """Let the launcher create its cache now, instead of during a run."""
+        command = [
+            self.launcher,
+            "cluster",
+            "status",
+            "--cluster",
+            str(self.directory / "absent"),
+        ]
+        subprocess.run(command, capture_output=True, check=False)
+
+    def capture_requests(self) -> None:
+        """Obtain each job's graph from `spotline submit`, so that runs need no client JVM."""
+        SubmissionCapture.requests = {}
+        with http.server.ThreadingHTTPServer(
+            ("127.0.0.1", 0), SubmissionCapture
+        ) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+
+            def submit_job(kind: str) -> None:
+                glob = CHANGED_INPUT_PATH if kind == "changed_input" else "input/*"
+                result = subprocess.run(
+                    [
+                        self.launcher,
+                        "submit",
+                        str(self.jar),
+                        "promises.CheckedJob",
+                        f"--coordinators=127.0.0.1:{server.server_port}",
+                        f"--credentials={self.credentials}",
+                        f"--input=s3://{glob}",
+                        "--output=s3://output/captured",
+                        f"--arg=kind={kind}",
+                        "--arg=tag=captured",
+                        "--arg=delay_millis=0",
+                    ],
+                    env=self.create_environment(f"127.0.0.1:{server.server_port}"),
+                    capture_output=True,
+                    text=True,
+                    check=False,
+                )
+                if kind not in SubmissionCapture.requests:
+                    raise RuntimeError(
+                        f"submit sent no request for kind={kind}: {result.stderr}"
+                    )
+
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(submit_job, JOB_KINDS))
+            server.shutdown()
+        self.requests_file.write_text(json.dumps(SubmissionCapture.requests))
+
+
+def format_input_lines() -> list[bytes]:
+    return [
+        f"{row.id}\t{row.key}\t{row.value!r}\t{row.payload}\n".encode()
+        for row in generate_rows()
+    ]
