@@ -7,12 +7,15 @@ import java.util.List;
 /** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
 final class CopyPolicy {
     private static final String COPY_COUNT_INPUT = "copy_count";
-    private static final int MAX_COPY_COUNT = 12;
+    private static final int MAX_COPY_COUNT = 8;
 
     /** All copies of one stage may take this share of the fleet's disks. */
     private static final double MAX_DISK_SHARE = 0.15;
 
-    /** A choice changes only for a gain of this share, which stops it from oscillating. */
+    /** A stage is exposed while it is written, while it is read, and through its consumers' holes. */
+private static final double BURST_EXPOSURE_FACTOR = 2;
+
+/** A choice changes only for a gain of this share, which stops it from oscillating. */
     private static final double MIN_GAIN_SHARE = 0.15;
 
     private final Replicator replicator;
@@ -103,8 +106,7 @@ final class CopyPolicy {
         double burstSeconds =
                 Math.min(
                         model.remainingSeconds(),
-                        2 * frontierSeconds
-                                + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
+                        BURST_EXPOSURE_FACTOR * frontierSeconds + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
                                         / 2);
         double lossSeconds =
                 Math.min(
