@@ -12,8 +12,11 @@ final class CheckpointPolicy {
     /** A pending checkpoint is suspended if its upload needs this multiple of the work it saves. */
     private static final double SUSPENSION_FACTOR = 1.5;
 
+    private static final int MAX_BYPASS_STAGES = 16;
+
     private record Candidate(
             StageRun stage,
+            double protectedSeconds,
             double storeSeconds,
             double lossRate,
             double intervalSeconds,
@@ -65,7 +68,14 @@ final class CheckpointPolicy {
                 && cut.stream().anyMatch(stage -> stage.risk.unsavedSeconds >= intervalSeconds)) {
             for (StageRun stage : cut) {
                 startCheckpoint(
-                        new Candidate(stage, writeSeconds, failureRate, intervalSeconds, 0), model);
+                        new Candidate(
+                                stage,
+                                stage.risk.unsavedSeconds,
+                                writeSeconds,
+                                failureRate,
+                                intervalSeconds,
+                                0),
+                        model);
             }
         }
     }
@@ -75,7 +85,8 @@ final class CheckpointPolicy {
         for (StageRun stage : transfers.getPendingStages(job)) {
             boolean isTooSlow =
                     estimateStoreSeconds(stage, model)
-                            > SUSPENSION_FACTOR * stage.risk.unsavedSeconds;
+                            > SUSPENSION_FACTOR
+                                    * Math.min(stage.risk.unsavedSeconds, model.remainingSeconds());
             // Outside the frontier, finishing would need rebuilds that nothing else needs.
             boolean isTooDamaged =
                     !stage.isFrontier()
@@ -108,12 +119,12 @@ final class CheckpointPolicy {
                 .filter(
                         candidate ->
                                 candidate.gainSeconds() > 0
-                                        && candidate.stage().risk.unsavedSeconds
+                                        && candidate.protectedSeconds()
                                                 >= candidate.intervalSeconds())
                 .max(
                         Comparator.comparingDouble(
                                 candidate ->
-                                        candidate.stage().risk.unsavedSeconds
+                                        candidate.protectedSeconds()
                                                 / (1
                                                         + candidate.stage().storedBytes
                                                         - candidate.stage().uploadedBytes)))
@@ -127,28 +138,51 @@ final class CheckpointPolicy {
      */
     private static Candidate evaluateCandidate(StageRun stage, CostModel model) {
         RevocationRates rates = model.rates();
-        double unsavedSeconds = Math.max(stage.risk.unsavedSeconds, 1e-6);
+        double protectedSeconds =
+                Math.max(stage.risk.unsavedSeconds - findBypassSeconds(stage), 1e-6);
         double storeSeconds = estimateStoreSeconds(stage, model);
         int copyCount = Math.max(1, stage.copyCount);
         double burstGainSeconds =
                 model.estimateBurstDelaySeconds(stage, copyCount, false)
                         - model.estimateBurstDelaySeconds(stage, copyCount, true);
         double totalLossGainSeconds =
-                unsavedSeconds - model.estimateStoreSeconds(stage.estimateStoredBytes());
+                protectedSeconds - model.estimateStoreSeconds(stage.estimateStoredBytes());
         double lossGainSeconds =
                 model.estimateLossDelaySeconds(stage, false)
                         - model.estimateLossDelaySeconds(stage, true);
         double gainRate =
                 rates.burstRate() * (burstGainSeconds + TOTAL_LOSS_SHARE * totalLossGainSeconds)
                         + model.computeHoleRate(stage, copyCount) * lossGainSeconds;
-        double lossRate = Math.max(gainRate, 1e-12) / unsavedSeconds;
+        double lossRate = Math.max(gainRate, 1e-12) / protectedSeconds;
         double costSeconds = model.estimateUploadCostSeconds(stage);
         double intervalSeconds = Math.max(Math.sqrt(2 * costSeconds / lossRate), storeSeconds);
         double gainSeconds =
                 Math.max(gainRate, 0)
-                                * Math.min(unsavedSeconds, model.remainingSeconds() - storeSeconds)
+                                * Math.min(
+                                        protectedSeconds, model.remainingSeconds() - storeSeconds)
                         - costSeconds;
-        return new Candidate(stage, storeSeconds, lossRate, intervalSeconds, gainSeconds);
+        return new Candidate(
+                stage, protectedSeconds, storeSeconds, lossRate, intervalSeconds, gainSeconds);
+    }
+
+    /**
+     * Returns the unsaved work of earlier stages that later ones also read around {@code stage}.
+     */
+    private static double findBypassSeconds(StageRun stage) {
+        return stage.job.retainedStages.headSet(stage, false).descendingSet().stream()
+                .limit(MAX_BYPASS_STAGES)
+                .filter(
+                        earlier ->
+                                earlier.consumers.stream()
+                                                .anyMatch(
+                                                        consumer ->
+                                                                consumer.depth < stage.depth
+                                                                        && consumer.retainsInputs)
+                                        && earlier.depth > stage.depth)
+                .mapToDouble(earlier -> earlier.risk.unsavedSeconds)
+                .filter(seconds -> seconds < stage.risk.unsavedSeconds)
+                .max()
+                .orElse(0);
     }
 
     private static double estimateStoreSeconds(StageRun stage, CostModel model) {
@@ -166,7 +200,7 @@ final class CheckpointPolicy {
 
     private static PolicyDecision.Builder describeCheckpoint(Candidate candidate, CostModel model) {
         return model.describeDecision(candidate.stage(), "checkpoint")
-                .putInputs("unsaved_work_seconds", candidate.stage().risk.unsavedSeconds)
+                .putInputs("protected_work_seconds", candidate.protectedSeconds())
                 .putInputs("interval_seconds", candidate.intervalSeconds())
                 .putInputs("upload_seconds", candidate.storeSeconds())
                 .putInputs(

@@ -7,15 +7,24 @@ import java.util.List;
 /** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
 final class CopyPolicy {
     private static final String COPY_COUNT_INPUT = "copy_count";
-    private static final int MAX_COPY_COUNT = 8;
+    private static final int MAX_COPY_COUNT = 10;
 
     /** All copies of one stage may take this share of the fleet's disks. */
     private static final double MAX_DISK_SHARE = 0.15;
 
-    /** A stage is exposed while it is written, while it is read, and through its consumers' holes. */
-private static final double BURST_EXPOSURE_FACTOR = 2;
+    /**
+     * A stage is exposed while it is written, while it is read, and through its consumers' holes.
+     */
+    private static final double BURST_EXPOSURE_FACTOR = 2;
 
-/** A choice changes only for a gain of this share, which stops it from oscillating. */
+    private static final double LOSS_EXPOSURE_FACTOR = 1;
+
+    /**
+     * Holes in a stage that is not repaired accumulate, and open the way to the stages behind it.
+     */
+    private static final double REPAIR_GAIN_FACTOR = 1;
+
+    /** A choice changes only for a gain of this share, which stops it from oscillating. */
     private static final double MIN_GAIN_SHARE = 0.15;
 
     private final Replicator replicator;
@@ -106,12 +115,13 @@ private static final double BURST_EXPOSURE_FACTOR = 2;
         double burstSeconds =
                 Math.min(
                         model.remainingSeconds(),
-                        BURST_EXPOSURE_FACTOR * frontierSeconds + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
+                        BURST_EXPOSURE_FACTOR * frontierSeconds
+                                + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
                                         / 2);
         double lossSeconds =
                 Math.min(
                         model.remainingSeconds(),
-                        frontierSeconds
+                        LOSS_EXPOSURE_FACTOR * frontierSeconds
                                 + CostModel.findInputMaximum(stage, risk -> risk.lossChainSeconds)
                                         / 2);
         double finishedShare = (double) stage.resultCount / stage.partitions.size();
@@ -174,6 +184,9 @@ private static final double BURST_EXPOSURE_FACTOR = 2;
                         + rates.burstRate() * rates.burstShare();
         replicator.setCopyCount(
                 stage,
-                gainRate > lossRate * copyCount * model.estimateCopySeconds(stage) ? copyCount : 0);
+                REPAIR_GAIN_FACTOR * gainRate
+                                > lossRate * copyCount * model.estimateCopySeconds(stage)
+                        ? copyCount
+                        : 0);
     }
 }

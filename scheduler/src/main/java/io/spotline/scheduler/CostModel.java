@@ -26,7 +26,10 @@ record CostModel(
     /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
     private static final double LEVEL_TASK_FACTOR = 1.3;
 
+    private static final double SLOWEST_TASK_WEIGHT = 0.3;
     private static final double LEVEL_OVERHEAD_SECONDS = 0.005;
+
+    private static final double MAX_STAGE_LENGTH_FACTOR = 4;
 
     /** Repairs and late joiners spread a stage over more groups than the ideal. */
     private static final double GROUP_COUNT_FACTOR = 2;
@@ -36,20 +39,15 @@ record CostModel(
 
     /** Returns the time that the fleet needs to compute the whole stage. */
     double estimateWorkSeconds(StageRun stage) {
-        double computeSeconds =
-                stage.getMeanTaskMicros() / 1e6 * stage.partitions.size() / slotCount;
-        if (!stage.usesStore() || stage.resultCount < slotCount) {
-            return computeSeconds;
-        }
-        // A large source can be limited by the store instead.
-        double wallSeconds =
-                ((stage.isCompleted ? stage.endMicros : nowMicros) - stage.startMicros) / 1e6;
-        return Math.max(
-                computeSeconds, 0.5 * wallSeconds * stage.partitions.size() / stage.resultCount);
+        return stage.getMeanTaskMicros() / 1e6 * stage.partitions.size() / slotCount;
     }
 
     double estimateLevelSeconds(StageRun stage) {
-        return LEVEL_TASK_FACTOR * stage.getMeanTaskMicros() / 1e6 + LEVEL_OVERHEAD_SECONDS;
+        double meanMicros = stage.getMeanTaskMicros();
+        return (LEVEL_TASK_FACTOR * meanMicros
+                                + SLOWEST_TASK_WEIGHT * ((double) stage.maxTaskMicros - meanMicros))
+                        / 1e6
+                + LEVEL_OVERHEAD_SECONDS;
     }
 
     /** Returns the time during which first runs of tasks will depend on the stage. */
@@ -63,9 +61,16 @@ record CostModel(
                                         .mapToInt(consumer -> consumer.depth)
                                         .min()
                                         .orElse(stage.depth));
+        // The stages that read a long stage tend to be long too, unless it only waited for the
+        // store.
+        double stageSeconds =
+                Math.clamp(
+                        estimateWorkSeconds(stage),
+                        meanStageSeconds,
+                        MAX_STAGE_LENGTH_FACTOR * meanStageSeconds);
         return Math.min(
                 remainingSeconds,
-                Math.max(estimateWorkSeconds(stage), meanStageSeconds * stageDistance));
+                Math.max(estimateWorkSeconds(stage), stageSeconds * stageDistance));
     }
 
     double estimateCopySeconds(StageRun stage) {

@@ -36,6 +36,7 @@ final class JobProgress {
         stage.rawBytes += info.getRawBytes();
         stage.storedBytes += info.getStoredBytes();
         stage.computeMicros += info.getComputeMicros();
+        stage.maxTaskMicros = Math.max(stage.maxTaskMicros, info.getComputeMicros());
         stage.spilledBytes += info.getSpilledBytes();
         stage.job.usefulMicros += info.getComputeMicros();
         if (++stage.resultCount == stage.partitions.size()) {

@@ -43,6 +43,7 @@ final class StageRun {
     long rawBytes;
     long storedBytes;
     long computeMicros;
+    long maxTaskMicros;
     long spilledBytes;
     int rebuiltCount;
     int restoredCount;
