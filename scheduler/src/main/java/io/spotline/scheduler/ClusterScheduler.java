@@ -41,6 +41,11 @@ public final class ClusterScheduler implements Scheduler {
 
     private int awaitedWorkerCount;
     private int recordedWorkerCount;
+
+    /** The workers that the previous leader had just lost when it last wrote statistics. */
+    private int inheritedLossCount;
+
+    private long lastRegistrationMicros;
     private boolean isStoreReachable = true;
     private long nextHousekeepingMicros;
     private long nextRetryMicros;
@@ -104,6 +109,7 @@ public final class ClusterScheduler implements Scheduler {
     private void registerWorker(Registration registration) {
         startLeading();
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
+        lastRegistrationMicros = outbox.getNowMicros();
         workerEvents.adoptInventory(worker, registration);
         if (graceEndMicros == 0) {
             subscribeAdoptedAttempts(worker);
@@ -158,6 +164,7 @@ public final class ClusterScheduler implements Scheduler {
             parts.estimator.importStatistics(record.getStatistics());
             parts.bandwidth.setBytesPerSecond(record.getStatistics().getStoreBytesPerSecond());
             recordedWorkerCount = record.getStatistics().getWorkerCount();
+            inheritedLossCount = record.getStatistics().getRecentLossCount();
         } else if (job != null) {
             applyJobRecord(job, record);
         }
@@ -250,7 +257,7 @@ public final class ClusterScheduler implements Scheduler {
     public List<SchedulerCommand> schedule(long nowMicros) {
         advanceTime(nowMicros);
         startLeading();
-        if (graceEndMicros != 0 && (awaitedWorkerCount <= 0 || nowMicros >= graceEndMicros)) {
+        if (graceEndMicros != 0 && isGracePeriodOver(nowMicros)) {
             endGracePeriod();
         }
         if (graceEndMicros == 0) {
@@ -258,13 +265,30 @@ public final class ClusterScheduler implements Scheduler {
                 nextHousekeepingMicros = nowMicros + HOUSEKEEPING_INTERVAL_MICROS;
                 runHousekeeping(nowMicros);
             }
+            if (fleet.getWorkerCount() < recordedWorkerCount) {
+                proposeStatistics();
+            }
             runPass();
         }
         return outbox.drainCommands();
     }
 
+    private boolean isGracePeriodOver(long nowMicros) {
+        // In the middle of a burst, workers that do not follow the others at once are probably
+        // gone.
+        boolean hasBurstTakenRest =
+                inheritedLossCount >= 2
+                        && 3 * fleet.getWorkerCount() >= awaitedWorkerCount
+                        && nowMicros - lastRegistrationMicros
+                                > config.registrationGraceMicros() / 10;
+        return awaitedWorkerCount <= 0 || nowMicros >= graceEndMicros || hasBurstTakenRest;
+    }
+
     private void endGracePeriod() {
         graceEndMicros = 0;
+        for (; inheritedLossCount > 0; inheritedLossCount--) {
+            parts.estimator.recordLoss(outbox.getNowMicros(), 0, "", false);
+        }
         for (; awaitedWorkerCount > 0; awaitedWorkerCount--) {
             lifecycle.recordRevocation(0, "", false, "a worker during the change of leader");
         }

@@ -15,14 +15,12 @@ final class CopyPolicy {
     /**
      * A stage is exposed while it is written, while it is read, and through its consumers' holes.
      */
-    private static final double BURST_EXPOSURE_FACTOR = 2;
-
-    private static final double LOSS_EXPOSURE_FACTOR = 1;
+    private static final double BURST_EXPOSURE_FACTOR = 4;
 
     /**
      * Holes in a stage that is not repaired accumulate, and open the way to the stages behind it.
      */
-    private static final double REPAIR_GAIN_FACTOR = 1;
+    private static final double REPAIR_GAIN_FACTOR = 4;
 
     /** A choice changes only for a gain of this share, which stops it from oscillating. */
     private static final double MIN_GAIN_SHARE = 0.15;
@@ -121,7 +119,7 @@ final class CopyPolicy {
         double lossSeconds =
                 Math.min(
                         model.remainingSeconds(),
-                        LOSS_EXPOSURE_FACTOR * frontierSeconds
+                        frontierSeconds
                                 + CostModel.findInputMaximum(stage, risk -> risk.lossChainSeconds)
                                         / 2);
         double finishedShare = (double) stage.resultCount / stage.partitions.size();

@@ -24,9 +24,6 @@ record CostModel(
     private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
     /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
-    private static final double LEVEL_TASK_FACTOR = 1.3;
-
-    private static final double SLOWEST_TASK_WEIGHT = 0.3;
     private static final double LEVEL_OVERHEAD_SECONDS = 0.005;
 
     private static final double MAX_STAGE_LENGTH_FACTOR = 4;
@@ -43,11 +40,7 @@ record CostModel(
     }
 
     double estimateLevelSeconds(StageRun stage) {
-        double meanMicros = stage.getMeanTaskMicros();
-        return (LEVEL_TASK_FACTOR * meanMicros
-                                + SLOWEST_TASK_WEIGHT * ((double) stage.maxTaskMicros - meanMicros))
-                        / 1e6
-                + LEVEL_OVERHEAD_SECONDS;
+        return stage.maxTaskMicros / 1e6 + LEVEL_OVERHEAD_SECONDS;
     }
 
     /** Returns the time during which first runs of tasks will depend on the stage. */

@@ -63,7 +63,8 @@ final class RevocationEstimator {
     }
 
     RevocationStatistics.Builder exportStatistics() {
-        RevocationStatistics.Builder statistics = totals.clone();
+        RevocationStatistics.Builder statistics =
+                totals.clone().setRecentLossCount(unclassifiedLosses.size());
         statisticsByPool.values().forEach(pool -> statistics.addPools(pool.build()));
         return statistics;
     }
@@ -205,8 +206,10 @@ final class RevocationEstimator {
                         : (recentUnannouncedCount + weight)
                                 / (recentWorkerSeconds + weight / longTermRate);
         // A drain saves the data in use, but not all that a rebuild would read.
-        double burstCount =
-                1 + totals.getUnannouncedBurstCount() + 0.25 * totals.getAnnouncedBurstCount();
+        double observedBurstCount =
+                totals.getUnannouncedBurstCount() + 0.5 * totals.getAnnouncedBurstCount();
+        // The prior fades faster than evidence would demand, because most fleets never see a burst.
+        double burstCount = observedBurstCount + 1 / (1 + totals.getJobCount());
         double burstShare =
                 (totals.getBurstShareSum() + PRIOR_BURST_SHARE)
                         / (totals.getUnannouncedBurstCount() + totals.getAnnouncedBurstCount() + 1);
