@@ -2,7 +2,9 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -12,9 +14,27 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStores {
     private ObjectStores() {}
 
-    /** Returns a store that takes its S3 settings from the standard AWS configuration. */
+    /**
+     * Returns a store that takes its S3 settings from the standard AWS configuration. The variable
+     * {@code SPOTLINE_S3_SHARDS}, a comma-separated list of endpoint URLs, replaces its endpoint.
+     * That multiplies the bandwidth of a server that runs on one machine, such as the stand-in
+     * store, and is unset by default because S3 scales by itself. See journal/scale.md.
+     */
     public static ObjectStore createDefault() {
-        return createStore(S3Config.createDefault());
+        String endpoints = System.getenv().getOrDefault("SPOTLINE_S3_SHARDS", "");
+        S3Config config = S3Config.createDefault();
+        return endpoints.isEmpty()
+                ? createStore(config)
+                : createShardedStore(
+                        Arrays.stream(endpoints.split(","))
+                                .map(endpoint -> config.withEndpoint(URI.create(endpoint), null))
+                                .toList());
+    }
+
+    /** Returns a store that spreads its objects over the endpoints of {@code shardConfigs}. */
+    public static ObjectStore createShardedStore(List<S3Config> shardConfigs) {
+        return new ShardedObjectStore(
+                shardConfigs.stream().map(ObjectStores::createStore).toList());
     }
 
     public static ObjectStore createStore(S3Config s3Config) {

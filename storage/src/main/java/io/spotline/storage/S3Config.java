@@ -31,7 +31,7 @@ public record S3Config(
         return new S3Config(null, null, Duration.ofSeconds(20), Duration.ofSeconds(15), 64 << 20);
     }
 
-    public S3Config withEndpoint(URI newEndpoint, AccessKey newAccessKey) {
+    public S3Config withEndpoint(URI newEndpoint, @Nullable AccessKey newAccessKey) {
         return new S3Config(newEndpoint, newAccessKey, stallTimeout, retryTimeout, partBytes);
     }
 

@@ -1,0 +1,110 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads objects over several stores by the hash of their URIs. Each object has exactly one shard,
+ * so conditional writes keep their meaning. All clients must list the same shards in the same
+ * order.
+ */
+final class ShardedObjectStore implements ObjectStore {
+    private final List<ObjectStore> shards;
+
+    ShardedObjectStore(List<ObjectStore> shards) {
+        this.shards = List.copyOf(shards);
+    }
+
+    private ObjectStore selectShard(String uri) {
+        UUID hash = UUID.nameUUIDFromBytes(uri.getBytes(StandardCharsets.UTF_8));
+        return shards.get(Math.floorMod(hash.getLeastSignificantBits(), shards.size()));
+    }
+
+    @Override
+    public Optional<ObjectInfo> findObject(String uri) throws IOException {
+        return selectShard(uri).findObject(uri);
+    }
+
+    /** Returns the whole listing as one page. */
+    @Override
+    public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
+            throws IOException {
+        Queue<ListPage> pages = new ConcurrentLinkedQueue<>();
+        ParallelTransfers.transferAll(
+                shards, shard -> pages.add(shard.listAllPages(prefix, recursive)));
+        return new ListPage(
+                pages.stream()
+                        .flatMap(page -> page.objects().stream())
+                        .sorted(Comparator.comparing(ObjectInfo::uri, StorageUris.NAME_ORDER))
+                        .toList(),
+                pages.stream()
+                        .flatMap(page -> page.directoryUris().stream())
+                        .distinct()
+                        .sorted(StorageUris.NAME_ORDER)
+                        .toList(),
+                null);
+    }
+
+    @Override
+    public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
+            throws IOException {
+        return selectShard(object.uri()).openRange(object, startOffset, endOffset);
+    }
+
+    @Override
+    public void putBytes(String uri, byte[] content) throws IOException {
+        selectShard(uri).putBytes(uri, content);
+    }
+
+    @Override
+    public void putFile(String uri, Path file) throws IOException {
+        selectShard(uri).putFile(uri, file);
+    }
+
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+        return selectShard(uri).putIfAbsent(uri, content);
+    }
+
+    @Override
+    public void deleteObjects(Collection<String> uris) throws IOException {
+        Map<ObjectStore, List<String>> urisByShard =
+                uris.stream().collect(Collectors.groupingBy(this::selectShard));
+        ParallelTransfers.transferAll(
+                new ArrayList<>(urisByShard.entrySet()),
+                entry -> entry.getKey().deleteObjects(entry.getValue()));
+    }
+
+    @Override
+    public void deleteVersion(ObjectInfo object) throws IOException {
+        selectShard(object.uri()).deleteVersion(object);
+    }
+
+    @Override
+    public void deletePrefix(String directoryUri) throws IOException {
+        ParallelTransfers.transferAll(shards, shard -> shard.deletePrefix(directoryUri));
+    }
+
+    @Override
+    public void abortUploads(String directoryUri) throws IOException {
+        ParallelTransfers.transferAll(shards, shard -> shard.abortUploads(directoryUri));
+    }
+
+    @Override
+    public void close() {
+        shards.forEach(ObjectStore::close);
+    }
+}
