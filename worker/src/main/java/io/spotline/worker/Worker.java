@@ -81,7 +81,9 @@ public final class Worker implements AutoCloseable {
         FetchContext fetchContext =
                 new FetchContext(workerId, loop, directory, partitions, peers, memory);
         dispatcher =
-                new CommandDispatcher(new TaskServices(fetchContext, session, store, jars, slots));
+                new CommandDispatcher(
+                        new TaskServices(
+                                fetchContext, session, store, jars, slots, config.compression()));
     }
 
     /** Returns once the partition server listens. The worker finds the leader in the background. */

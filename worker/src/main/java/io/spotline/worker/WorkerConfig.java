@@ -1,7 +1,9 @@
 package io.spotline.worker;
 
+import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.Addresses;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ public record WorkerConfig(
         Duration leaderTimeout,
         Duration peerTimeout,
         boolean isLoopbackTlsEnabled,
+        Compression compression,
         @Nullable CloudProvider cloudProvider,
         URI metadataUri) {
 
@@ -77,6 +80,7 @@ public record WorkerConfig(
         private Duration leaderTimeout = Duration.ofSeconds(3);
         private Duration peerTimeout = Duration.ofSeconds(3);
         private boolean isLoopbackTlsEnabled;
+        private @Nullable Compression compression;
         private @Nullable CloudProvider cloudProvider;
         private URI metadataUri = URI.create("http://169.254.169.254");
 
@@ -188,6 +192,19 @@ public record WorkerConfig(
             return this;
         }
 
+        /** Sets the codec of partition files. The default is LZ4, and none on loopback. */
+        public Builder setCompression(Compression compression) {
+            this.compression = compression;
+            return this;
+        }
+
+        private Compression chooseCompression() {
+            InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
+            return address != null && address.isLoopbackAddress()
+                    ? Compression.NONE
+                    : Compression.LZ4;
+        }
+
         public WorkerConfig buildConfig() {
             return new WorkerConfig(
                     coordinatorAddresses.stream().map(Addresses::parseAddress).toList(),
@@ -206,6 +223,7 @@ public record WorkerConfig(
                     leaderTimeout,
                     peerTimeout,
                     isLoopbackTlsEnabled,
+                    compression == null ? chooseCompression() : compression,
                     cloudProvider,
                     metadataUri);
         }

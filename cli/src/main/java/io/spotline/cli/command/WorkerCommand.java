@@ -3,6 +3,7 @@ package io.spotline.cli.command;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
+import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.worker.CloudProvider;
@@ -108,6 +109,12 @@ final class WorkerCommand implements Callable<Integer> {
             description = "Also encrypts transfers between workers on this machine.")
     private boolean isLoopbackTlsEnabled;
 
+    @Option(
+            names = "--compression",
+            paramLabel = "none|lz4|zstd",
+            description = "The codec of partition files. Default: lz4, and none on loopback.")
+    private @Nullable Compression compression;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Worker worker = Worker.start(createConfig());
@@ -135,6 +142,7 @@ final class WorkerCommand implements Callable<Integer> {
         Optional.ofNullable(noticeDuration).ifPresent(builder::setNoticeDuration);
         Optional.ofNullable(leaderTimeout).ifPresent(builder::setLeaderTimeout);
         Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
+        Optional.ofNullable(compression).ifPresent(builder::setCompression);
         return builder.setCloudProvider(cloudProvider)
                 .setLoopbackTlsEnabled(isLoopbackTlsEnabled)
                 .buildConfig();

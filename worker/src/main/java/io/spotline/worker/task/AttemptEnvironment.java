@@ -3,6 +3,7 @@ package io.spotline.worker.task;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskSpec;
@@ -89,6 +90,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public Path getOutputFile() {
         return outputFile;
+    }
+
+    @Override
+    public Compression getCompression() {
+        return services.compression();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.partition.Compression;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.JarCache;
@@ -12,7 +13,8 @@ public record TaskServices(
         EventSink events,
         StoreClient store,
         JarCache jars,
-        SlotPool slots) {
+        SlotPool slots,
+        Compression compression) {
     WorkerLoop getLoop() {
         return fetchContext.loop();
     }
