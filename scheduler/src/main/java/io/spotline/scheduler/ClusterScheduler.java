@@ -19,6 +19,9 @@ public final class ClusterScheduler implements Scheduler {
     private static final long HOUSEKEEPING_INTERVAL_MICROS = 100_000;
     private static final long RETRY_INTERVAL_MICROS = 1_000_000;
 
+    /** A returning worker keeps the grace period open for its length divided by this. */
+    private static final int GRACE_EXTENSION_DIVISOR = 4;
+
     /** A worker with this many transient failures in a row does not count as usable. */
     private static final int FAILING_WORKER_THRESHOLD = 5;
 
@@ -116,6 +119,12 @@ public final class ClusterScheduler implements Scheduler {
         } else if (registration.getLeaderEpoch() > 0
                 && registration.getLeaderEpoch() < config.leaderEpoch()) {
             awaitedWorkerCount--;
+            // A large fleet can need longer than the grace period to register.
+            graceEndMicros =
+                    Math.max(
+                            graceEndMicros,
+                            outbox.getNowMicros()
+                                    + config.registrationGraceMicros() / GRACE_EXTENSION_DIVISOR);
         }
     }
 

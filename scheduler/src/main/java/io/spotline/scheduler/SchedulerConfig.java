@@ -5,8 +5,9 @@ package io.spotline.scheduler;
  *
  * @param leaderEpoch positive, below 2^27, and higher than that of every earlier leader
  * @param minWorkerCount jobs without their own setting stall below this number of workers
- * @param registrationGraceMicros the longest time for which a new leader with unfinished jobs waits
- *     for the previous leader's workers to register before it treats their partitions as lost
+ * @param registrationGraceMicros the time for which a new leader with unfinished jobs waits for the
+ *     previous leader's workers to register before it treats their partitions as lost; extended
+ *     while registrations keep arriving
  * @param tickMicros the longest interval between calls of {@link Scheduler#schedule}
  * @param accountingIntervalMicros the interval between replicated accounting records
  */

@@ -86,7 +86,8 @@ final class Leader {
                 new SchedulerConfig(
                         decisions.startTenure(),
                         context.minWorkerCount(),
-                        TimeUnit.MICROSECONDS.convert(context.workerTimeout()),
+                        // Workers leave a silent leader after their own timeout, normally the same.
+                        TimeUnit.MICROSECONDS.convert(context.workerTimeout()) * 5 / 4,
                         TICK_MICROS,
                         ACCOUNTING_INTERVAL_MICROS);
         SchedulerLoop newLoop =
