@@ -18,7 +18,9 @@ import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "chaos",
@@ -57,10 +60,11 @@ final class ChaosCommand implements Callable<Integer> {
 
     @Option(
             names = "--start-time",
-            paramLabel = "EPOCH_SECONDS",
-            converter = Converters.PositiveNumber.class,
-            description = "Time 0 of the trace, the same on all machines. Default: now.")
-    private @Nullable Double startEpochSeconds;
+            paramLabel = "EPOCH_SECONDS|-",
+            description =
+                    "Time 0 of the trace, the same on all machines. With -, it is read from"
+                            + " standard input after the processes have started. Default: now.")
+    private @Nullable String startTime;
 
     @Option(
             names = "--fault-log",
@@ -74,6 +78,12 @@ final class ChaosCommand implements Callable<Integer> {
             description =
                     "Also runs this member of --coordinators, for kill_leader. Needs --store.")
     private @Nullable CoordinatorAddress coordinatorAddress;
+
+    @Option(
+            names = "--coordinator-option",
+            paramLabel = "OPTION",
+            description = "An option of 'spotline coordinator', for --coordinator-address.")
+    private List<String> coordinatorArguments = new ArrayList<>();
 
     @Option(names = "--store", paramLabel = "URI", description = "The cluster's store.")
     private @Nullable String store;
@@ -120,6 +130,7 @@ final class ChaosCommand implements Callable<Integer> {
                                 + coordinatorAddress
                                 + " is not one of --coordinators");
             }
+            coordinatorArguments.forEach(config::addCoordinatorArgument);
             config.setStoreUri(
                     StorageUris.resolveUri(
                             MemberOptions.requireOption("--store", store), Path.of("")));
@@ -137,15 +148,25 @@ final class ChaosCommand implements Callable<Integer> {
                         new ChaosDriver(
                                 trace, replay, new LocalChaosTarget(cluster, client), logPath)) {
             driver.setInitialPrices();
-            driver.startReplay(
-                    startEpochSeconds == null
-                            ? Instant.now()
-                            : Instant.ofEpochMilli((long) (startEpochSeconds * 1e3)));
+            driver.startReplay(readStartTime());
             driver.awaitReplay();
             System.err.printf(
                     "the trace has ended with %d failed steps; see %s%n",
                     driver.getFailedStepCount(), logPath);
             return driver.getFailedStepCount() == 0 ? ExitCode.SUCCESS : ExitCode.ERROR;
+        }
+    }
+
+    private Instant readStartTime() {
+        if (startTime == null) {
+            return Instant.now();
+        }
+        String text = startTime.equals("-") ? Objects.toString(IO.readln(), "") : startTime;
+        try {
+            return Instant.ofEpochMilli(
+                    (long) (new Converters.PositiveNumber().convert(text) * 1e3));
+        } catch (TypeConversionException e) {
+            throw new IllegalArgumentException("invalid --start-time: " + e.getMessage(), e);
         }
     }
 

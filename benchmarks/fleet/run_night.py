@@ -1,0 +1,293 @@
+#!/usr/bin/env python3
+"""Runs one job on a fleet. Start it on every machine with the same options, except --role and --index.
+
+The machines synchronize through two objects in the store: the start time, which the client writes
+once all workers have joined, and the end time. docs/scale.md describes the procedure.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import zlib
+from pathlib import Path
+from typing import Any
+
+BUCKET = "spotline"
+INPUT_BUCKET = "input"
+PACKAGE = "io.spotline.examples.nightly"
+INPUT_BYTES_PER_PAIR = 720
+START_DELAY_SECONDS = 4
+JOIN_TIMEOUT_SECONDS = 120
+CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--role", required=True, choices=["store", "coordinator", "worker", "client"])
+    add("--index", type=int, default=0, help="the position among the machines of this role")
+    add("--host", help="the address of this worker")
+    add("--stores", required=True, help="HOST,...: must stay the same while the input is in use")
+    add("--coordinators", required=True, help="HOST,...")
+    add("--workers", required=True, type=int, help="the number of worker machines")
+    add("--installation", required=True, type=Path, help="has bin/spotline and lib/")
+    add("--credentials", required=True, type=Path)
+    add("--work-directory", required=True, type=Path, help="for disks and logs")
+    add("--results-directory", required=True, type=Path)
+    add("--base-port", type=int, default=7000, help="ports up to 5,000 above it are used")
+    add("--name", required=True, help="unique per run")
+    add("--pairs", required=True, type=int, help="selects the input")
+    add("--generate", action="store_true", help="generates the input instead of reading it")
+    add("--policy", default="adaptive")
+    add("--trace", type=Path, help="default: no faults")
+    add("--time-scale", type=float, help="S; also sets the store's caps and latency")
+    add("--timeout", type=int, default=300, help="the job's time limit in seconds")
+    add("--chaos-option", action="append", default=[], help="an option of 'spotline chaos'")
+    return parser.parse_args()
+
+
+def read_counters() -> dict[str, float]:
+    """Returns this machine's CPU seconds by kind, and its bytes received by interface."""
+    ticks = Path("/proc/stat").read_text().split()[1:]
+    counters = {
+        f"{name}_seconds": int(count) / os.sysconf("SC_CLK_TCK")
+        for name, count in zip(CPU_FIELDS, ticks)
+    }
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        interface, received_bytes = line.replace(":", " ").split()[:2]
+        counters[f"{interface}_received_bytes"] = int(received_bytes)
+    return counters
+
+
+class Machine:
+    """One machine's part in one run."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.launcher = str(options.installation / "bin/spotline")
+        self.process_name = f"{options.role}-{options.index}"
+        self.run_directory = options.work_directory / options.name / self.process_name
+        self.run_directory.mkdir(parents=True, exist_ok=True)
+        options.results_directory.mkdir(parents=True, exist_ok=True)
+        self.endpoints = [
+            f"http://{host}:{options.base_port + index}"
+            for index, host in enumerate(options.stores.split(","))
+        ]
+        # Each run has its own ports, so that no process joins the group of the previous run.
+        first_port = options.base_port + 2000 + 15 * (zlib.crc32(options.name.encode()) % 200)
+        self.coordinators = [
+            f"{host}:{first_port + 3 * index}"
+            for index, host in enumerate(options.coordinators.split(","))
+        ]
+        self.connection_options = [
+            f"--coordinators={','.join(self.coordinators)}",
+            f"--credentials={options.credentials}",
+        ]
+        token = (options.credentials / "api-token").read_bytes()
+        os.environ.update(
+            SPOTLINE_S3_SHARDS=",".join(self.endpoints),
+            AWS_ACCESS_KEY_ID="spotline",
+            AWS_SECRET_ACCESS_KEY=hashlib.sha256(b"store" + token).hexdigest(),
+            AWS_REGION="us-east-1",
+            AWS_EC2_METADATA_DISABLED="true",
+        )
+
+    def request_object(self, endpoint: str, key: str, content: str | None = None) -> str | None:
+        """Reads an object of one shard, or writes `content` to it. Returns None on failure."""
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "10"]
+        command += ["--config", "-", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        if content is not None:
+            command += ["--request", "PUT", "--data-binary", content, "--retry", "5"]
+        result = subprocess.run(
+            [*command, f"{endpoint}/{BUCKET}/{key}"],
+            input=f"user = spotline:{os.environ['AWS_SECRET_ACCESS_KEY']}",
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        return result.stdout if result.returncode == 0 else None
+
+    def publish_time(self, event: str, epoch_seconds: float) -> None:
+        for endpoint in self.endpoints:
+            key = f"{self.options.name}/{event}"
+            if self.request_object(endpoint, key, str(epoch_seconds)) is None:
+                print(f"cannot write {key} to {endpoint}", file=sys.stderr)
+
+    def wait_for_time(self, event: str, interval_seconds: float, timeout_seconds: float) -> float:
+        endpoint = self.endpoints[self.options.index % len(self.endpoints)]
+        deadline = time.monotonic() + timeout_seconds
+        while time.monotonic() < deadline:
+            if content := self.request_object(endpoint, f"{self.options.name}/{event}"):
+                return float(content)
+            time.sleep(interval_seconds)
+        raise TimeoutError(f"no {event} time within timeout_seconds={timeout_seconds}")
+
+    def write_result(self, result: dict[str, Any]) -> None:
+        file_name = f"{self.options.name}.{self.process_name}.json"
+        (self.options.results_directory / file_name).write_text(json.dumps(result))
+
+    def measure_run(self, chaos: subprocess.Popen[str] | None) -> None:
+        """Passes the start time to `chaos`, and records the use of this machine until the end."""
+        start_time = self.wait_for_time("start", 1, JOIN_TIMEOUT_SECONDS + 60)
+        if chaos is not None and chaos.stdin is not None:
+            print(start_time, file=chaos.stdin, flush=True)
+        time.sleep(max(0, start_time - time.time()))
+        start_counters = read_counters()
+        self.wait_for_time("end", 3, self.options.timeout + 60)
+        self.write_result(
+            {name: value - start_counters.get(name, 0) for name, value in read_counters().items()}
+        )
+
+    def run_store(self) -> None:
+        """Replaces this machine's shard with one that has the run's caps, and leaves it running."""
+        options = self.options
+        data_directory = options.work_directory / self.process_name
+        pid_file = data_directory.with_suffix(".pid")
+        if pid_file.exists():
+            pid = int(pid_file.read_text())
+            while is_store_process(pid, data_directory):
+                os.kill(pid, signal.SIGKILL)
+                time.sleep(0.2)
+        command = [self.launcher, "store", f"--data-directory={data_directory}"]
+        command += [f"--host={options.stores.split(',')[options.index]}"]
+        command += [f"--port={options.base_port + options.index}"]
+        command += [f"--bucket={BUCKET}", f"--bucket={INPUT_BUCKET}"]
+        if options.time_scale:
+            data_scale = options.pairs * INPUT_BYTES_PER_PAIR / 30e12
+            cap_mb_per_second = 2000 * data_scale * options.time_scale / len(self.endpoints)
+            command += [f"--bandwidth={cap_mb_per_second}"]
+            command += [f"--bandwidth={INPUT_BUCKET}={10 * cap_mb_per_second}"]
+            command += [f"--latency={0.1 / options.time_scale:.6f}"]
+        with (self.run_directory / "store.log").open("w") as log:
+            store = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        pid_file.write_text(str(store.pid))
+        self.measure_run(None)
+
+    def run_chaos(self, role_options: list[str]) -> None:
+        options = self.options
+        trace = options.trace
+        if trace is None:
+            trace = self.run_directory / "no-faults.csv"
+            trace.write_text("time_s,event,target,value\n")
+        command = [self.launcher, "chaos", *self.connection_options, *role_options]
+        command += [f"--trace={trace}", f"--time-scale={options.time_scale or 1}", "--start-time=-"]
+        command += [f"--work-directory={self.run_directory}", f"--keep-logs={self.run_directory}"]
+        with (
+            (self.run_directory / "chaos.log").open("w") as log,
+            subprocess.Popen(
+                command + options.chaos_option,
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                text=True,
+            ) as chaos,
+        ):
+            try:
+                self.measure_run(chaos)
+            finally:
+                chaos.terminate()
+
+    def run_coordinator(self) -> None:
+        address = self.coordinators[self.options.index]
+        store_uri = f"s3://{BUCKET}/{self.options.name}/cluster"
+        self.run_chaos(["--slots=none", f"--coordinator-address={address}", f"--store={store_uri}"])
+
+    def run_worker(self) -> None:
+        options = self.options
+        self.run_chaos(
+            [
+                f"--slots={options.index}",
+                f"--worker-option=--host={options.host}",
+                f"--worker-option=--port={options.base_port + 1000 + options.index}",
+            ]
+        )
+
+    def call_cli(self, *arguments: str) -> dict[str, Any]:
+        command = [self.launcher, *arguments, "--json", *self.connection_options]
+        with (self.run_directory / "client.log").open("a") as log:
+            output = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, check=False).stdout
+        reply: dict[str, Any] = json.loads(output or "{}")
+        return reply
+
+    def wait_for_workers(self) -> None:
+        deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
+        while True:
+            status = self.call_cli("cluster", "status")
+            worker_count = len(status.get("workers", []))
+            roles = [member["role"] for member in status.get("coordinators", [])]
+            has_all_voters = roles.count("follower") == len(self.coordinators) - 1
+            if worker_count >= self.options.workers and has_all_voters:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"worker_count={worker_count} and roles={roles} have joined")
+            time.sleep(0.5)
+
+    def compute_output_digest(self, output_key: str) -> str | None:
+        """Returns a hash of the name, length and digest of every part file."""
+        for endpoint in self.endpoints:
+            if manifest := self.request_object(endpoint, f"{output_key}/_manifest.json"):
+                files = [(f["path"], f["length"], f["xxh3"]) for f in json.loads(manifest)["files"]]
+                return hashlib.sha256(json.dumps(sorted(files)).encode()).hexdigest()[:16]
+        return None
+
+    def run_client(self) -> None:
+        options = self.options
+        input_uri = f"s3://{INPUT_BUCKET}/{options.pairs}"
+        output_key = f"{options.name}/output"
+        if options.generate:
+            job = [f"{PACKAGE}.GenerateReadsJob", f"--arg=pairs={options.pairs}"]
+            job += [f"--output={input_uri}"]
+        else:
+            job = [f"{PACKAGE}.NightlyPipeline", f"--input={input_uri}", "--arg=layout=parts"]
+            job += [f"--output=s3://{BUCKET}/{output_key}"]
+        job += [f"--policy={options.policy}", "--wait", f"--timeout={options.timeout}"]
+        start_time = time.time()
+        try:
+            self.wait_for_workers()
+            join_seconds = time.time() - start_time
+            start_time = time.time() + START_DELAY_SECONDS
+            self.publish_time("start", start_time)
+            time.sleep(max(0, start_time - time.time()))
+            jar = options.installation / "lib/spotline-examples.jar"
+            report = self.call_cli("submit", str(jar), *job) or self.call_cli("report")
+            job_log = self.call_cli("logs").get("entries", [])
+        except TimeoutError:
+            self.publish_time("start", start_time)
+            raise
+        finally:
+            self.publish_time("end", time.time())
+        summary = {name: value for name, value in report.items() if not isinstance(value, list)}
+        summary["output_digest"] = self.compute_output_digest(output_key)
+        summary["join_seconds"] = join_seconds
+        summary["trace_start_epoch_seconds"] = start_time
+        self.write_result(report | summary | {"log": job_log})
+        print(json.dumps(summary))
+        sys.exit(report.get("state") != "completed")
+
+
+def is_store_process(pid: int, data_directory: Path) -> bool:
+    try:
+        arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return f"--data-directory={data_directory}" in arguments
+
+
+def main() -> None:
+    machine = Machine(parse_options())
+    {
+        "store": machine.run_store,
+        "coordinator": machine.run_coordinator,
+        "worker": machine.run_worker,
+        "client": machine.run_client,
+    }[machine.options.role]()
+
+
+if __name__ == "__main__":
+    main()
