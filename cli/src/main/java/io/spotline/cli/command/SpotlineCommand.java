@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             TraceCommand.class,
             SimulateCommand.class,
             SimulateSweepCommand.class,
+            LoadTestCommand.class,
             TrainCommand.class
         })
 public final class SpotlineCommand {
