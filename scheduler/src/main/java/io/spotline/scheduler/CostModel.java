@@ -12,13 +12,11 @@ record CostModel(
         RevocationRates rates,
         int workerCount,
         int slotCount,
+        double copyCpuSecondsPerByte,
         double storeBytesPerSecond,
         double meanStageSeconds,
         double remainingSeconds,
         long nowMicros) {
-    /** CPU time of both ends together. */
-    private static final double COPY_CPU_SECONDS_PER_BYTE = 2e-9;
-
     private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
     private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 3e-9;
     private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
@@ -67,7 +65,7 @@ record CostModel(
     }
 
     double estimateCopySeconds(StageRun stage) {
-        return (stage.estimateStoredBytes() * COPY_CPU_SECONDS_PER_BYTE
+        return (stage.estimateStoredBytes() * copyCpuSecondsPerByte
                         + stage.partitions.size() * COPY_CPU_SECONDS_PER_FILE)
                 / slotCount;
     }

@@ -73,6 +73,7 @@ final class ProtectionPlanner {
                             rates,
                             fleet.getWorkerCount(),
                             Math.max(1, fleet.getSlotCount() / jobs.size()),
+                            fleet.computeCopyCpuSecondsPerByte(),
                             bandwidth.getBytesPerSecond(),
                             jobSeconds / levelCount,
                             Math.max(

@@ -10,12 +10,17 @@ import java.util.Set;
 
 /** One registration of a worker. A worker that registers again gets a new instance. */
 final class WorkerState {
+    private static final double DEFAULT_COPY_CPU_SECONDS_PER_BYTE = 2e-9;
+
     final long id;
     final Peer peer;
     final String pool;
     final int slotCount;
     final long diskBudgetBytes;
     final long startMicros;
+
+    /** CPU time of both ends together. */
+    final double copyCpuSecondsPerByte;
 
     /** Increases with each registration; breaks ties deterministically. */
     final int sequenceNumber;
@@ -59,6 +64,10 @@ final class WorkerState {
                 registration.getDiskBudgetBytes() > 0
                         ? registration.getDiskBudgetBytes()
                         : Long.MAX_VALUE;
+        this.copyCpuSecondsPerByte =
+                registration.getCopyCpuSecondsPerByte() > 0
+                        ? registration.getCopyCpuSecondsPerByte()
+                        : DEFAULT_COPY_CPU_SECONDS_PER_BYTE;
         this.startMicros = nowMicros - registration.getUptimeMicros();
         this.sequenceNumber = sequenceNumber;
     }

@@ -220,6 +220,7 @@ public final class Worker implements AutoCloseable {
                                             .setHost(config.advertisedHost())
                                             .setPort(port))
                             .setPool(config.pool())
+                            .setCopyCpuSecondsPerByte(config.copyCpuSecondsPerByte())
                             .setSlotCount(config.slotCount())
                             .setDiskBudgetBytes(partitions.getBudgetBytes())
                             .setUptimeMicros(

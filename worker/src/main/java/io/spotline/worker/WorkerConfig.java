@@ -30,6 +30,7 @@ public record WorkerConfig(
         Duration peerTimeout,
         boolean isLoopbackTlsEnabled,
         Compression compression,
+        double copyCpuSecondsPerByte,
         @Nullable CloudProvider cloudProvider,
         URI metadataUri) {
 
@@ -81,6 +82,7 @@ public record WorkerConfig(
         private Duration peerTimeout = Duration.ofSeconds(3);
         private boolean isLoopbackTlsEnabled;
         private @Nullable Compression compression;
+        private double copyCpuSecondsPerByte;
         private @Nullable CloudProvider cloudProvider;
         private URI metadataUri = URI.create("http://169.254.169.254");
 
@@ -198,6 +200,15 @@ public record WorkerConfig(
             return this;
         }
 
+        /**
+         * Tells the policy the CPU time of a peer copy, both ends together. The default, 0, selects
+         * the leader's assumption.
+         */
+        public Builder setCopyCpuSecondsPerByte(double copyCpuSecondsPerByte) {
+            this.copyCpuSecondsPerByte = copyCpuSecondsPerByte;
+            return this;
+        }
+
         private Compression chooseCompression() {
             InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
             return address != null && address.isLoopbackAddress()
@@ -224,6 +235,7 @@ public record WorkerConfig(
                     peerTimeout,
                     isLoopbackTlsEnabled,
                     compression == null ? chooseCompression() : compression,
+                    copyCpuSecondsPerByte,
                     cloudProvider,
                     metadataUri);
         }

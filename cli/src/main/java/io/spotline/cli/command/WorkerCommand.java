@@ -115,6 +115,13 @@ final class WorkerCommand implements Callable<Integer> {
             description = "The codec of partition files. Default: lz4, and none on loopback.")
     private @Nullable Compression compression;
 
+    @Option(
+            names = "--copy-cpu",
+            paramLabel = "SECONDS_PER_GB",
+            converter = Converters.PositiveNumber.class,
+            description = "The CPU time of a peer copy at both ends, for the policy. Default: 2.")
+    private double copyCpuSecondsPerGb;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Worker worker = Worker.start(createConfig());
@@ -144,6 +151,7 @@ final class WorkerCommand implements Callable<Integer> {
         Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
         Optional.ofNullable(compression).ifPresent(builder::setCompression);
         return builder.setCloudProvider(cloudProvider)
+                .setCopyCpuSecondsPerByte(copyCpuSecondsPerGb / 1e9)
                 .setLoopbackTlsEnabled(isLoopbackTlsEnabled)
                 .buildConfig();
     }
