@@ -32,8 +32,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /**
- * The training run of the ahead-of-time cache: word count on a whole cluster inside one JVM, so
- * that the classes of every kind of process are loaded. The services end with the JVM.
+ * The training run of the ahead-of-time caches. This JVM runs a whole cluster, so that it loads the
+ * classes of every command; the services end with it. One more worker is a process of its own, and
+ * writes {@code worker.aot} to the directory after this JVM has stopped it.
  */
 @Command(name = "train", hidden = true)
 final class TrainCommand implements Callable<Integer> {
@@ -41,6 +42,13 @@ final class TrainCommand implements Callable<Integer> {
     private static final int WORKER_COUNT = 2;
     private static final int FILE_COUNT = 4;
     private static final int LINE_COUNT = 20_000;
+    private static final int ORDER_COUNT = 400_000;
+    private static final String WORKER_TIMEOUT_SECONDS = "180";
+    // Whatever C2 compiles in training, every worker compiles on first use. These thresholds
+    // restrict that to the data path.
+    private static final String RECORDING_JVM_OPTIONS =
+            "-XX:AOTCacheOutput=worker.aot -XX:Tier4MinInvocationThreshold=20000"
+                    + " -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=600000";
 
     @Parameters(paramLabel = "DIR", description = "An empty directory, which the caller deletes.")
     private Path directory = Path.of("");
@@ -49,8 +57,18 @@ final class TrainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        startStore();
+        Map<String, String> storeEnvironment = startStore();
         startCluster();
+        Process worker = startRecordingWorker(storeEnvironment);
+        try {
+            runJobs();
+        } finally {
+            worker.toHandle().destroy();
+        }
+        return ExitCode.SUCCESS.getNumber();
+    }
+
+    private void runJobs() throws IOException {
         runCommand("put", writeInput().toString(), "s3://training/input");
         runCommand(
                 "submit",
@@ -61,13 +79,35 @@ final class TrainCommand implements Callable<Integer> {
                 "--policy=checkpoint-all",
                 "--min-workers=" + WORKER_COUNT,
                 "--wait");
+        runCommand(
+                "submit",
+                Installation.getExamplesJar().toString(),
+                "io.spotline.examples.OperatorTour",
+                "--arg=orders=" + ORDER_COUNT,
+                "--output=" + directory.resolve("tour").toAbsolutePath(),
+                "--wait");
         runCommand("get", "s3://training/output", directory.resolve("output").toString());
         runCommand("cluster", "status");
         runCommand("report", "--json");
-        return ExitCode.SUCCESS.getNumber();
     }
 
-    private void startStore() throws IOException {
+    private Process startRecordingWorker(Map<String, String> storeEnvironment) throws IOException {
+        List<String> command = new ArrayList<>(List.of("timeout", "--foreground", "--signal=KILL"));
+        command.addAll(List.of(WORKER_TIMEOUT_SECONDS, Installation.getLauncher().toString()));
+        command.addAll(List.of("worker", "--cores=1", "--memory=1g", "--notice=100ms"));
+        command.add("--data-directory=worker-process");
+        command.addAll(connectionArguments);
+        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+        Map<String, String> environment = builder.inheritIO().environment();
+        environment.keySet().removeIf(name -> name.startsWith("AWS_"));
+        environment.putAll(storeEnvironment);
+        environment.put("SPOTLINE_AOT", "off");
+        environment.put("SPOTLINE_JVM_OPTIONS", RECORDING_JVM_OPTIONS);
+        return builder.start();
+    }
+
+    /** Returns the environment variables that select the store. */
+    private Map<String, String> startStore() throws IOException {
         var accessKey = new S3Config.AccessKey("training", UUID.randomUUID().toString());
         StoreServer store =
                 StoreServer.start(
@@ -83,6 +123,12 @@ final class TrainCommand implements Callable<Integer> {
                         "aws.region", "us-east-1",
                         "aws.disableEc2Metadata", "true")
                 .forEach(System::setProperty);
+        return Map.of(
+                "AWS_ENDPOINT_URL_S3", store.getEndpoint().toString(),
+                "AWS_ACCESS_KEY_ID", accessKey.id(),
+                "AWS_SECRET_ACCESS_KEY", accessKey.secret(),
+                "AWS_REGION", "us-east-1",
+                "AWS_EC2_METADATA_DISABLED", "true");
     }
 
     private void startCluster() throws IOException {
@@ -104,13 +150,10 @@ final class TrainCommand implements Callable<Integer> {
         }
         List<String> endpoints =
                 addresses.stream().map(CoordinatorAddress::getWorkerEndpoint).toList();
-        for (int index = 0; index < WORKER_COUNT; index++) {
-            Path dataDirectory = directory.resolve("worker-" + index);
-            Worker.start(
-                    WorkerConfig.createBuilder(endpoints, dataDirectory, credentials)
-                            .setSlotCount(1)
-                            .buildConfig());
-        }
+        Worker.start(
+                WorkerConfig.createBuilder(endpoints, directory.resolve("worker"), credentials)
+                        .setSlotCount(1)
+                        .buildConfig());
         connectionArguments.add("--credentials=" + credentials.getDirectory());
         connectionArguments.add(
                 addresses.stream()
