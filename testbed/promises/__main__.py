@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from promises import campaign, distributed_run, local_run, summary
+from promises import campaign, distributed_run, local_run, mutants, summary
 from promises.clients import Deployment
 from promises.faults import ClusterFaults, list_fault_names
 from promises.history import Recorder
@@ -80,6 +80,17 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--keep", action="store_true", help="keep the histories of passed runs too"
     )
+    broken = commands.add_parser(
+        "mutants", parents=[common], help="show that each check detects a broken build"
+    )
+    broken.add_argument(
+        "--checks",
+        nargs="+",
+        choices=mutants.MUTANTS,
+        default=list(mutants.MUTANTS),
+        metavar="NAME",
+    )
+    broken.add_argument("--parallel", type=int, default=1)
     commands.add_parser("prepare", parents=[common], help="only create the workload")
     record = commands.add_parser(
         "record",
@@ -136,6 +147,11 @@ def run_command(
                 arguments,
                 options.keep,
             )
+        )
+    elif options.command == "mutants":
+        campaign.prepare_workload(workload)
+        return mutants.run_mutants(
+            options.checks, REPOSITORY, workload, directory, options.parallel
         )
     elif options.command == "record":
         fault_names = (

@@ -258,22 +258,15 @@ class Clients:
         return state
 
     def run_client(self, client_index: int) -> None:
-        """Run jobs one after the other, and at least one in the fault-free period."""
+        """Run jobs one after the other. Some reuse an output path, or compete for one."""
         apis = [self.create_api_client(), self.create_api_client()]
         job_index, previous_uri, previous_state = 0, "", ""
-        is_last_job = False
-        while not is_last_job and not self.is_expired():
-            is_last_job = not self.accepts_new_jobs
-            if is_last_job and client_index > 0:
-                return
+        while self.accepts_new_jobs:
             key = f"client{client_index}-job{job_index}"
             generator = random.Random(f"{self.seed}-{key}")
             submission = self.choose_submission(generator, key)
             reuse_probability = 0.1 if previous_state == "completed" else 0.7
-            if is_last_job:
-                submission.kind, submission.min_worker_count = "ordered", WORKER_COUNT
-                submission.delay_millis = 10
-            elif generator.random() < reuse_probability and previous_uri:
+            if generator.random() < reuse_probability and previous_uri:
                 submission.output_uri = previous_uri
             submissions = [submission]
             if generator.random() < 0.2:
@@ -285,6 +278,21 @@ class Clients:
             previous_state = "completed" if "completed" in states else states[0]
             previous_uri = "" if previous_state == "refused" else submission.output_uri
             job_index += 1
+
+    def run_last_job(self) -> None:
+        """Run a job that needs every worker, in the fault-free period."""
+        api = self.create_api_client()
+        submission = Submission(
+            "last",
+            "ordered",
+            "s3://output/last",
+            "adaptive",
+            WORKER_COUNT,
+            10,
+            time.time(),
+        )
+        if job_id := self.submit_job(api, submission):
+            self.follow_job(api, job_id)
 
     def run_reader(self, address: str) -> None:
         """List the jobs at one coordinator, so that a former leader gets requests too."""
@@ -307,6 +315,7 @@ class Clients:
                 inject_faults()
             finally:
                 self.start_fault_free_period()
+            self.run_last_job()
             for future in futures:
                 future.result()
         self.record_final_state()

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from promises.clients import Clients, Deployment
-from promises.faults import ProcessFaults, Reservations, list_fault_names, run_faults
+from promises.faults import ProcessFaults, Reservations, list_fault_names
 from promises.history import Recorder
 from promises.nodes import Node
 from promises.workload import Workload
@@ -25,11 +25,8 @@ def serve_node(node: Node, seed: int, fault_end_time: float) -> None:
     faults = ProcessFaults(generator, [node], node.recorder, Reservations())
     while node.role == "worker" and time.time() < fault_end_time:
         faults.sleep_randomly(*WORKER_FAULT_INTERVAL_SECONDS)
-        run_faults(
-            faults,
-            list_fault_names(ProcessFaults),
-            min(fault_end_time, time.time() + 3),
-        )
+        if time.time() < fault_end_time:
+            faults.apply_fault(generator.choice(list_fault_names(ProcessFaults)))
     signal.pause()
 
 

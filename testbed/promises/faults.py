@@ -84,8 +84,23 @@ class ProcessFaults:
             Fault(name, time.time(), [node.process_name for node in nodes], value)
         )
 
+    def apply_fault(self, name: str) -> None:
+        getattr(self, f"inject_{name}")()
+
     def sleep_randomly(self, min_seconds: float, max_seconds: float) -> None:
         time.sleep(self.generator.uniform(min_seconds, max_seconds))
+
+    def wait_for_task_progress(self) -> None:
+        """Keep most faults from hitting a cluster that is idle after the previous fault."""
+
+        def count_bytes() -> int:
+            return sum(
+                path.stat().st_size for path in self.recorder.directory.glob("*.tasks")
+            )
+
+        # A line of a task log has about 50 bytes.
+        target_count = count_bytes() + self.generator.randint(1, 4000)
+        wait_until(lambda: count_bytes() >= target_count, 8)
 
     def choose_nodes(self, nodes: list[Node]) -> list[Node]:
         count = self.generator.choice([1, 1, 2, len(nodes)])
@@ -553,10 +568,11 @@ def list_fault_names(faults_type: type[ProcessFaults]) -> list[str]:
 
 def run_faults(faults: ProcessFaults, names: list[str], end_time: float) -> None:
     """Inject randomly chosen faults, one after the other, until `end_time`."""
-    faults.sleep_randomly(1, 3)
+    faults.wait_for_task_progress()
     while time.time() < end_time:
         try:
-            getattr(faults, f"inject_{faults.generator.choice(names)}")()
-            faults.sleep_randomly(0, 2)
+            faults.apply_fault(faults.generator.choice(names))
+            if faults.generator.random() < 0.8:
+                faults.wait_for_task_progress()
         except ResourceBusyError:
             time.sleep(0.2)

@@ -49,7 +49,7 @@ def check_output_visibility(timeline: Timeline) -> Iterator[str]:
         if (
             len(
                 {
-                    str(read.files)
+                    str(sorted(read.files.items()))
                     for read in later_reads
                     if read.job_id in job.ids and not read.errors
                 }

@@ -1,0 +1,199 @@
+"""Deliberately broken builds, which show that each check can fail on real processes."""
+
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from promises import campaign
+from promises.workload import Workload
+
+SEEDS = (1, 2, 3, 4)
+
+
+class Mutant(NamedTuple):
+    """Replaces the first `original` text in one source file."""
+
+    class_name: str
+    original: str
+    replacement: str
+    fault_names: str
+
+
+# By the name of the check that must detect the mutant.
+MUTANTS = {
+    "output_bytes": Mutant(
+        "InputFetch",
+        "slices.stream()\n",
+        "(Math.random() < 0.2 ? slices.reversed() : slices).stream()\n",
+        "coordinator_pause",
+    ),
+    "output_visibility": Mutant(
+        "JobFinisher",
+        "publisher.publishOutput(commit);",
+        "if (Math.random() < 0.5) publisher.publishOutput(commit);",
+        "coordinator_pause",
+    ),
+    "commit_protocol": Mutant(
+        "JobFinisher",
+        ".awaitLogged(decision.getSequence())",
+        ".awaitLogged(0)",
+        "store_errors",
+    ),
+    "output_reservation": Mutant(
+        "MetadataState",
+        "areOverlapping(reservation.getValue(), outputUri)",
+        "false",
+        "coordinator_pause",
+    ),
+    "decision_log": Mutant(
+        "DecisionLog",
+        "return store.putIfAbsent(",
+        "if (next.number() == 9) store.deleteObject(layout.getDecisionUri(3)); return store.putIfAbsent(",
+        "worker_kill",
+    ),
+    "checkpoint_durability": Mutant(
+        "CheckpointTransfers",
+        "unsavedCountsByStage.remove(stage, 0)",
+        "unsavedCountsByStage.remove(stage, 1)",
+        "worker_kill",
+    ),
+    "checkpoint_reads": Mutant(
+        "Partition",
+        "stage.checkpointState == CheckpointState.SAVED &&",
+        "!stage.isSink() && stage.checkpointState != CheckpointState.RELEASED &&",
+        "worker_step_fault,worker_kill",
+    ),
+    "checkpoint_retention": Mutant(
+        "CheckpointTransfers",
+        "Lineage.updateRetention(stage);",
+        "releaseCheckpoint(stage);",
+        "coordinator_pause",
+    ),
+    "checkpoint_reports": Mutant(
+        "RecordFeed",
+        "committed.getRecord().hasCheckpointSaved()",
+        "false",
+        "coordinator_pause",
+    ),
+    "no_rollback": Mutant(
+        "Partition",
+        "stage.checkpointState == CheckpointState.SAVED &&",
+        "false &&",
+        "worker_kill",
+    ),
+    "submissions": Mutant("LeaderService", "awaitDecision();", "", "coordinator_pause"),
+    "cancellations": Mutant(
+        "LeaderService",
+        "report.setState(JobStates.CANCELLED).clearStallReason();",
+        "if (!report.getState().equals(JobStates.STALLED)) return report.build(); report.setState(JobStates.CANCELLED);",
+        "coordinator_pause",
+    ),
+    "final_states": Mutant(
+        "JobReporter",
+        "return end.get().getJobEnded();",
+        "return end.get().getJobEnded().toBuilder().setCopiedBytes(System.nanoTime()).build();",
+        "coordinator_pause",
+    ),
+    "completion": Mutant(
+        "PartitionCatalog",
+        "partition.digest != info.getDigest()",
+        "partition.digest != info.getDigest() || !partition.isAvailable()",
+        "worker_kill",
+    ),
+    "failover": Mutant(
+        "WorkerEvents",
+        "catalog.acceptPartition(partition, info, worker);",
+        "",
+        "coordinator_kill",
+    ),
+    "stalls": Mutant(
+        "ClusterScheduler",
+        "Math.max(1, jobSetting > 0 ? jobSetting : config.minWorkerCount())",
+        "0",
+        "worker_shortage",
+    ),
+    "accounting": Mutant(
+        "JobReports",
+        "job.usefulMicros / 1e6",
+        "job.usefulMicros / 1e9",
+        "coordinator_pause",
+    ),
+    "cleanup": Mutant(
+        "JobFinisher",
+        "context.store().deletePrefix(job.getCheckpointUri())",
+        "{}",
+        "coordinator_pause",
+    ),
+    "internal_errors": Mutant(
+        "LeaderService",
+        "return reporter.createLog(jobId);",
+        'if (Math.random() < 0.5) throw new IllegalStateException("mutant"); return reporter.createLog(jobId);',
+        "coordinator_pause",
+    ),
+}
+
+
+def build_mutant(
+    mutant: Mutant, repository: Path, installation: Path, directory: Path
+) -> Path:
+    """Return a copy of `installation` in which one class is replaced."""
+    (source,) = repository.glob(f"*/src/main/java/**/{mutant.class_name}.java")
+    text = source.read_text()
+    if mutant.original not in text:
+        raise RuntimeError(f"{source} no longer contains original={mutant.original!r}")
+    copy = directory / "installation"
+    shutil.copytree(installation, copy, ignore=shutil.ignore_patterns("cache"))
+    mutated_source = directory / source.name
+    mutated_source.write_text(text.replace(mutant.original, mutant.replacement, 1))
+    (jar,) = copy.glob(f"lib/*spotline-{source.relative_to(repository).parts[0]}*.jar")
+    tools = Path(os.environ["JAVA_HOME"]) / "bin"
+    classes = directory / "classes"
+    subprocess.run(
+        [tools / "javac", "-cp", copy / "lib/*", "-d", classes, mutated_source],
+        check=True,
+    )
+    subprocess.run(
+        [tools / "jar", "--update", "--file", jar, "-C", classes, "."], check=True
+    )
+    return copy
+
+
+def run_mutants(
+    check_names: list[str],
+    repository: Path,
+    workload: Workload,
+    directory: Path,
+    parallel_count: int,
+) -> int:
+    """Run each mutant until its check fails. Return 1 if a mutant passes all `SEEDS`."""
+
+    def is_detected(check_name: str) -> bool:
+        mutant = MUTANTS[check_name]
+        mutant_directory = directory / check_name
+        installation = build_mutant(
+            mutant, repository, workload.installation, mutant_directory
+        )
+        mutant_workload = Workload(workload.directory, installation)
+        mutant_workload.create_aot_cache()
+        for seed in SEEDS:
+            (result,) = campaign.run_seeds(
+                mutant_workload,
+                mutant_directory,
+                [seed],
+                1,
+                [f"--faults={mutant.fault_names}"],
+            )
+            if check_name in result["violations"]:
+                print(f"mutant={check_name} detected with seed={seed}", flush=True)
+                shutil.rmtree(mutant_directory)
+                return True
+        print(f"mutant={check_name} NOT DETECTED", flush=True)
+        return False
+
+    with ThreadPoolExecutor(parallel_count) as executor:
+        detected_count = sum(executor.map(is_detected, check_names))
+    print(f"{detected_count} passed, {len(check_names) - detected_count} failed")
+    return 0 if detected_count == len(check_names) else 1

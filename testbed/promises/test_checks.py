@@ -1,0 +1,335 @@
+"""Each check accepts a valid history, and rejects that history after one alteration."""
+
+import unittest
+from dataclasses import replace
+
+from promises import reference
+from promises.checks import CHECKS, find_violations
+from promises.decision_log import decode_decision
+from promises.history import (
+    Call,
+    Decision,
+    Event,
+    Fault,
+    FinalState,
+    History,
+    Json,
+    OutputRead,
+    ProcessEvent,
+    Settings,
+    StoreRequest,
+    Submission,
+    TaskEvent,
+)
+from promises.mutants import MUTANTS
+
+JOB_ID = "00000000000000aa"
+OUTPUT_URI = "s3://output/job"
+PART = f"_parts/{JOB_ID}/final/0f/part-00000.txt"
+FILES = {"final/part-00000.txt": "digest"}
+CHECKPOINT = f"cluster/state/checkpoints/{JOB_ID}/0/0-0c"
+MANIFEST = "output/job/_manifest.json"
+
+
+def create_call(operation: str, time: float, state: str, **fields: object) -> Call:
+    report = {"job_id": JOB_ID, "name": "job", "state": state, **fields}
+    return Call(operation, "job", "leader", time, time + 0.1, 200, reports=[report])
+
+
+def create_request(operation: str, path: str, time: float) -> StoreRequest:
+    return StoreRequest(operation, path, time, time + 0.01, 200)
+
+
+class CheckTest(unittest.TestCase):
+    """The valid history: stage 0 is saved at 13, and the job commits at 16."""
+
+    def setUp(self) -> None:
+        stages: list[Json] = [
+            {"operator_names": ["probe-read"]},
+            {"operator_names": ["probe-final"], "inputs": [{}]},
+        ]
+        self.submission = Submission("job", "chain", OUTPUT_URI, "adaptive", 1, 100, 10)
+        self.submit = create_call("submit", 10.5, "running")
+        self.saved_report = create_call(
+            "get", 14, "running", checkpoints=["saved", "none"]
+        )
+        self.final_get = create_call(
+            "get", 18, "completed", wall_seconds=7, compute_seconds=1, sha256="a"
+        )
+        self.final_report = self.final_get.reports[0]
+        self.final_state = FinalState(30, [self.final_report], {}, [], [])
+        self.output = OutputRead(OUTPUT_URI, 19, 19.1, JOB_ID, dict(FILES), [PART])
+        self.upload = create_request("PUT_OBJECT", CHECKPOINT, 12)
+        self.restore = create_request("GET_OBJECT", CHECKPOINT, 14)
+        self.publication = create_request("PUT_OBJECT", MANIFEST, 16.5)
+        self.deletion = create_request("DELETE_OBJECTS", CHECKPOINT, 17.5)
+        self.events: list[Event] = [
+            Settings(
+                1,
+                0,
+                2,
+                {"chain": FILES},
+                dict.fromkeys(["chain", "nondeterministic"], stages),
+            ),
+            ProcessEvent("worker0-1", "start", 0),
+            TaskEvent("job", "probe-read", 0, "start", 11, "worker0-1"),
+            TaskEvent("job", "probe-read", 0, "end", 11.5, "worker0-1"),
+            self.submission,
+            self.submit,
+            self.saved_report,
+            self.final_get,
+            self.final_state,
+            self.output,
+            self.upload,
+            self.restore,
+            self.publication,
+            self.deletion,
+        ]
+        self.decisions: list[Decision] = []
+        self.decision_writes: list[StoreRequest] = []
+        self.add_decision(10.5, kind="submitted", key="job")
+        self.add_decision(12.5, kind="stage_completed", stage=0, digests=["01"])
+        self.add_decision(13, kind="saved", stage=0, object_ids=["0c"])
+        self.add_decision(16, kind="commit", object_ids=["0f"])
+        self.add_decision(17, kind="ended", state="completed")
+
+    def add_decision(self, time: float, **fields: object) -> None:
+        number = len(self.decisions) + 1
+        self.decisions.append(Decision(number, 1, 1, [{"job_id": JOB_ID, **fields}]))
+        self.decision_writes.append(
+            create_request("PUT_OBJECT", f"cluster/state/decisions/{number}", time)
+        )
+        self.events += [self.decisions[-1], self.decision_writes[-1]]
+
+    def assert_violation(
+        self, check_name: str, text: str, *extra_events: Event
+    ) -> None:
+        violations = find_violations(History([*self.events, *extra_events]))
+        self.assertIn(text, "\n".join(violations.get(check_name, [])), violations)
+
+    def test_accepts_valid_history(self) -> None:
+        self.assertEqual({}, find_violations(History(self.events)))
+
+    def test_every_check_has_a_mutant(self) -> None:
+        self.assertEqual(set(CHECKS), set(MUTANTS))
+
+    def test_rejects_other_bytes(self) -> None:
+        self.output.files["final/part-00000.txt"] = "other"
+        self.assert_violation("output_bytes", "differ from the failure-free run")
+
+    def test_rejects_partial_output(self) -> None:
+        read = OutputRead(OUTPUT_URI, 15, 15.1, errors=["file=x is not in a manifest"])
+        self.assert_violation("output_bytes", "not in a manifest", read)
+
+    def test_rejects_completion_before_publication(self) -> None:
+        self.assert_violation(
+            "output_visibility", "not visible later", OutputRead(OUTPUT_URI, 18.5, 18.6)
+        )
+
+    def test_rejects_visible_output_of_failed_job(self) -> None:
+        self.final_report["state"] = "failed"
+        self.assert_violation("output_visibility", "has visible output")
+
+    def test_rejects_changed_output(self) -> None:
+        read = replace(self.output, start=20, end=21, files={})
+        self.assert_violation(
+            "output_visibility", "changed after its publication", read
+        )
+
+    def test_rejects_publication_before_commit(self) -> None:
+        self.publication.start = 15
+        self.assert_violation("commit_protocol", "before its commit was logged")
+
+    def test_rejects_second_manifest(self) -> None:
+        self.assert_violation("commit_protocol", "written 2 times", self.publication)
+
+    def test_rejects_uncommitted_object(self) -> None:
+        self.output.objects = [PART.replace("/0f/", "/0e/")]
+        self.assert_violation("commit_protocol", "differ from those of the commit")
+
+    def test_rejects_deletion_of_published_part(self) -> None:
+        self.assert_violation(
+            "commit_protocol",
+            "was deleted",
+            create_request("DELETE_OBJECT", f"output/job/{PART}", 25),
+        )
+
+    def test_rejects_two_jobs_on_one_path(self) -> None:
+        report = {"job_id": "bb", "name": "rival", "state": "running"}
+        self.assert_violation(
+            "output_reservation",
+            "at the same time",
+            replace(self.submission, key="rival"),
+            Call("submit", "rival", "leader", 11, 12, 200, reports=[report]),
+            Call("get", "rival", "leader", 13, 14, 200, reports=[report]),
+        )
+
+    def test_rejects_refusal_of_free_path(self) -> None:
+        self.assert_violation(
+            "output_reservation",
+            "was free",
+            replace(self.submission, key="other", output_uri="s3://output/other"),
+            Call("submit", "other", "leader", 11, 12, 409, "output_reserved"),
+        )
+
+    def test_rejects_entry_of_fenced_group(self) -> None:
+        self.decisions[2].group_epoch = 2
+        self.assert_violation("decision_log", "older epoch")
+
+    def test_rejects_overwritten_entry(self) -> None:
+        self.assert_violation("decision_log", "overwritten", self.decision_writes[0])
+
+    def test_rejects_gap_in_decision_log(self) -> None:
+        self.events.remove(self.decisions[1])
+        self.assert_violation("decision_log", "number=2 is absent")
+
+    def test_rejects_replaced_digests(self) -> None:
+        self.add_decision(18, kind="stage_completed", stage=0, digests=["02"])
+        self.assert_violation("decision_log", "two sets of digests")
+
+    def test_rejects_save_before_upload(self) -> None:
+        self.upload.fault, self.upload.end = "HOLD_BEFORE", 15
+        self.assert_violation("checkpoint_durability", "was not stored")
+
+    def test_rejects_checkpoint_without_all_partitions(self) -> None:
+        self.decisions[1].records[0]["digests"].append("02")
+        self.assert_violation("checkpoint_durability", "an object per partition")
+
+    def test_rejects_read_of_incomplete_checkpoint(self) -> None:
+        self.restore.start = 12.5
+        self.assert_violation("checkpoint_reads", "before its checkpoint was saved")
+
+    def test_rejects_read_of_unlisted_object(self) -> None:
+        self.restore.path += "d"
+        self.assert_violation("checkpoint_reads", "does not list it")
+
+    def test_rejects_lost_checkpoint_object(self) -> None:
+        self.restore.status = 404
+        self.assert_violation("checkpoint_reads", "was absent")
+
+    def test_rejects_early_deletion(self) -> None:
+        self.deletion.end = 15
+        self.assert_violation("checkpoint_retention", "while it was needed")
+
+    def test_rejects_report_of_unlogged_checkpoint(self) -> None:
+        self.saved_report.start, self.saved_report.end = 12, 12.1
+        self.assert_violation("checkpoint_reports", "before it was logged")
+
+    def test_rejects_withdrawn_checkpoint(self) -> None:
+        call = create_call("get", 15, "running", checkpoints=["none", "none"])
+        self.assert_violation("checkpoint_reports", "went back", call)
+
+    def test_rejects_rerun_of_saved_stage(self) -> None:
+        self.assert_violation(
+            "no_rollback",
+            "ran on the later",
+            ProcessEvent("worker1-1", "start", 14),
+            TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"),
+        )
+
+    def test_rejects_acknowledgement_before_logging(self) -> None:
+        self.submit.end = 10.4
+        self.assert_violation("submissions", "before it was in the decision log")
+
+    def test_rejects_lost_submission(self) -> None:
+        self.assert_violation(
+            "submissions",
+            "code=not_found",
+            Call("get", "job", "leader", 12, 13, 404, "not_found"),
+        )
+        self.assert_violation(
+            "submissions",
+            "absent from a later list",
+            Call("list", "", "former", 12, 13, 200),
+        )
+
+    def test_rejects_duplicate_job(self) -> None:
+        self.assert_violation(
+            "submissions",
+            "several jobs",
+            create_call("submit", 12, "running", job_id="bb"),
+        )
+
+    def test_rejects_lost_cancellation(self) -> None:
+        self.assert_violation(
+            "cancellations",
+            "final state is completed",
+            create_call("cancel", 12, "cancelled"),
+        )
+
+    def test_rejects_stale_state(self) -> None:
+        self.assert_violation(
+            "final_states", "and then had states", create_call("get", 20, "running")
+        )
+
+    def test_rejects_changed_final_report(self) -> None:
+        self.assert_violation(
+            "final_states",
+            "report changed",
+            create_call("get", 20, "completed", sha256="b"),
+        )
+
+    def test_rejects_unfinished_job(self) -> None:
+        self.final_report["state"] = "running"
+        self.assert_violation("completion", "is still running")
+
+    def test_rejects_failure_of_valid_job(self) -> None:
+        self.final_report |= {"state": "failed", "failure": "too many revocations"}
+        self.assert_violation("completion", "too many revocations")
+
+    def test_rejects_nondeterminism_without_rerun(self) -> None:
+        self.submission.kind = "nondeterministic"
+        self.final_report |= {"state": "failed", "failure": "random-tag"}
+        self.assert_violation("completion", "random-tag")
+
+    def test_rejects_work_lost_in_failover(self) -> None:
+        self.assert_violation(
+            "failover",
+            "ran again",
+            Fault("coordinator_kill", 12),
+            TaskEvent("job", "probe-read", 0, "start", 15, "worker0-1"),
+        )
+
+    def test_rejects_progress_with_too_few_workers(self) -> None:
+        self.submission.min_worker_count = 2
+        self.assert_violation("stalls", "was running with fewer")
+        self.assert_violation("stalls", "without ever having enough workers")
+
+    def test_rejects_wrong_times(self) -> None:
+        self.final_report |= {"wall_seconds": 20, "compute_seconds": 0.05}
+        self.assert_violation("accounting", "wall_seconds=20")
+        self.assert_violation("accounting", "compute_seconds=0.05")
+
+    def test_rejects_remaining_checkpoint(self) -> None:
+        self.final_state.temporary_objects.append(CHECKPOINT)
+        self.assert_violation("cleanup", "remains")
+
+    def test_rejects_crash(self) -> None:
+        self.assert_violation(
+            "internal_errors", "exited", ProcessEvent("worker0-1", "exit", 25)
+        )
+
+
+class ReferenceTest(unittest.TestCase):
+    def test_rejects_mixed_attempts(self) -> None:
+        lines = [f"{row_id}\t7\t0" for row_id in range(reference.ROW_COUNT)]
+        outputs = {"early": lines, "final": lines}
+        self.assertEqual([], reference.find_wrong_outputs("nondeterministic", outputs))
+        lines[0] = "0\t8\t0"
+        self.assertEqual(
+            1, len(reference.find_wrong_outputs("nondeterministic", outputs))
+        )
+
+    def test_rejects_unstable_sort(self) -> None:
+        rows = reference.generate_rows()
+        outputs: reference.Outputs = {
+            name: [] for name in ("sums", "firsts", "top", "indexed", "sampled")
+        }
+        for source_rows, is_correct in ((rows, True), (rows[::-1], False)):
+            outputs["sorted"] = reference.format_lines(
+                sorted(source_rows, key=lambda row: row.key % 7)
+            )
+            self.assertEqual(is_correct, reference.compare_ordered(outputs)["sorted"])
+
+    def test_reports_truncated_decision(self) -> None:
+        self.assertNotEqual("", decode_decision(1, b"\x1a\x05\x08").error)
