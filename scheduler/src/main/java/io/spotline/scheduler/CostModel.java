@@ -59,9 +59,13 @@ record CostModel(
                         estimateWorkSeconds(stage),
                         meanStageSeconds,
                         MAX_STAGE_LENGTH_FACTOR * meanStageSeconds);
+        // A stage that has been in use for long is likely to stay in use about as long again.
+        double ageSeconds = stage.isCompleted ? (nowMicros - stage.endMicros) / 1e6 : 0;
         return Math.min(
                 remainingSeconds,
-                Math.max(estimateWorkSeconds(stage), stageSeconds * stageDistance));
+                Math.max(
+                        Math.max(estimateWorkSeconds(stage), ageSeconds),
+                        stageSeconds * stageDistance));
     }
 
     double estimateCopySeconds(StageRun stage) {
