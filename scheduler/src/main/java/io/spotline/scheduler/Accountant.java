@@ -131,6 +131,7 @@ final class Accountant {
                         .setUploadedBytes(job.counters.getUploadedBytes())
                         .setRestoredBytes(job.counters.getRestoredBytes())
                         .setCopiedBytes(job.counters.getCopiedBytes())
+                        .setReadSourceBytes(job.counters.getReadSourceBytes())
                         .build();
         job.history.addTimeline(sample);
         job.unproposedHistory.addTimeline(sample);

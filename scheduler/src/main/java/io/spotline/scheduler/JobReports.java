@@ -2,10 +2,8 @@ package io.spotline.scheduler;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.WorkerStatus;
@@ -69,12 +67,6 @@ final class JobReports {
                     .setStageIndex(input.getStageIndex())
                     .setKind(formatConstant(input.getKind()));
         }
-        long sourceBytes = 0;
-        for (SourceTask task : stage.plan.getSource().getTasksList()) {
-            for (InputSplit split : task.getSplitsList()) {
-                sourceBytes += split.getEndOffset() - split.getStartOffset();
-            }
-        }
         long recordCount = 0;
         for (Partition partition : stage.partitions) {
             recordCount += partition.recordCount;
@@ -87,7 +79,7 @@ final class JobReports {
                         .setLargestPartitionIndex(partition.index);
             }
         }
-        return report.setSourceBytes((double) sourceBytes)
+        return report.setSourceBytes((double) stage.sourceBytes)
                 .setRecordCount((double) recordCount)
                 .build();
     }

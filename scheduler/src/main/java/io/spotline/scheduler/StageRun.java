@@ -18,6 +18,9 @@ final class StageRun {
     final int index;
     final Stage plan;
 
+    /** The size of the input that a source stage reads from the object store. */
+    final long sourceBytes;
+
     /** Parallel to {@code plan.getInputsList()}. */
     final List<StageRun> inputs = new ArrayList<>();
 
@@ -83,6 +86,16 @@ final class StageRun {
         this.job = job;
         this.index = index;
         this.plan = plan;
+        sourceBytes =
+                plan.getSource().getTasksList().stream()
+                        .flatMap(task -> task.getSplitsList().stream())
+                        .mapToLong(split -> split.getEndOffset() - split.getStartOffset())
+                        .sum();
+    }
+
+    /** Returns the share of the tasks that have a result. */
+    double getFinishedShare() {
+        return resultCount == 0 ? 0 : (double) resultCount / partitions.size();
     }
 
     boolean isResolved() {

@@ -99,6 +99,10 @@ final class ClusterUpCommand implements Callable<Integer> {
                                                 + LocalCluster.BUCKET_NAME
                                                 + " at "
                                                 + cluster.getS3Config().endpoint())
+                        .addRow(
+                                "web page",
+                                cluster.getCoordinatorAddresses().getFirst().getApiUrl())
+                        .addRow("token", cluster.loadCredentials().getApiTokenFile())
                         .addRow("logs", cluster.getProcesses().getLogDirectory())
                         .formatTable());
         return ExitCode.SUCCESS.getNumber();

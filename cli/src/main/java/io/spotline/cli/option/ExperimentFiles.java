@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The files that {@code demo} and {@code simulate} read and write. */
@@ -28,6 +29,8 @@ public final class ExperimentFiles {
 
     @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")
     private @Nullable Path reportPath;
+
+    @Mixin private HtmlReportOption htmlReport = new HtmlReportOption();
 
     @Option(
             names = "--history",
@@ -72,6 +75,7 @@ public final class ExperimentFiles {
     /** Creates the directories of the files to write, so that a bad path fails before the run. */
     public void prepareOutputs() throws IOException {
         prepareOutput(reportPath);
+        htmlReport.prepareOutput();
         prepareOutput(savedHistoryPath);
     }
 
@@ -86,6 +90,7 @@ public final class ExperimentFiles {
 
     /** Writes {@code report} together with the members of {@code extraFields}. */
     public void writeReport(JobReport report, JsonObject extraFields) throws IOException {
+        htmlReport.writeReport(report);
         if (reportPath != null) {
             JsonObject json = extraFields.deepCopy();
             JsonObject reportJson =

@@ -15,6 +15,7 @@ import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.message.JobList;
@@ -132,6 +133,15 @@ final class ApiRoutes {
                 null,
                 CoordinatorStatus.getDescriptor(),
                 _ -> coordinator.getStatus());
+        routes.add(
+                new Route(
+                        "GET",
+                        "/",
+                        "",
+                        "Returns the web page, which holds no data and asks for the token.",
+                        null,
+                        new BodyType(WebPage.MEDIA_TYPE, null),
+                        _ -> WebPage.formatLivePage().getBytes(UTF_8)));
         routes.add(
                 new Route(
                         "GET",

@@ -18,8 +18,10 @@ import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ public final class RestServer implements AutoCloseable {
     private final Credentials credentials;
     private final CoordinatorView coordinator;
     private final List<Route> routes;
+    private final LeaderForwarder forwarder;
     private final HttpServer server;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -57,6 +60,7 @@ public final class RestServer implements AutoCloseable {
         this.credentials = credentials;
         this.coordinator = coordinator;
         routes = new ApiRoutes(coordinator, jars).getRoutes();
+        forwarder = new LeaderForwarder(coordinator, credentials);
         // The server writes headers and body separately, which costs 40 ms with Nagle's algorithm.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         if (!usesTls) {
@@ -90,7 +94,16 @@ public final class RestServer implements AutoCloseable {
                                         new ApiRequest(
                                                 exchange, route.matchPath(rawPath).orElseThrow()));
             } catch (IOException | InterruptedException | RuntimeException e) {
-                sendError(exchange, e);
+                Optional<HttpResponse<byte[]>> leaderReply =
+                        classifyException(e) == ErrorCode.NOT_LEADER
+                                ? forwarder.forwardRequest(exchange)
+                                : Optional.empty();
+                if (leaderReply.isPresent()) {
+                    HttpResponse<byte[]> reply = leaderReply.get();
+                    sendReply(exchange, reply.statusCode(), Route.JSON_MEDIA_TYPE, reply.body());
+                } else {
+                    sendError(exchange, e);
+                }
                 return;
             }
             sendReply(exchange, 200, route.responseType().mediaType(), body);
@@ -185,6 +198,8 @@ public final class RestServer implements AutoCloseable {
             throws IOException {
         exchange.getResponseHeaders().set("Content-Type", mediaType);
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
+        exchange.getResponseHeaders().set("Cache-Control", "no-store");
         if (exchange.getRequestMethod().equals("HEAD")) {
             exchange.sendResponseHeaders(status, -1);
         } else {
@@ -199,5 +214,6 @@ public final class RestServer implements AutoCloseable {
     public void close() {
         server.stop(0);
         executor.shutdownNow();
+        forwarder.close();
     }
 }

@@ -36,7 +36,7 @@ record Route(
     }
 
     boolean requiresToken() {
-        return !path.equals("/health");
+        return !path.equals("/health") && !path.equals("/");
     }
 
     /** Returns the still percent-encoded parameters if {@code rawPath} matches. */

@@ -117,6 +117,10 @@ public final class Credentials {
         return directory.resolve(NODE_KEY_FILE);
     }
 
+    public Path getApiTokenFile() {
+        return directory.resolve(API_TOKEN_FILE);
+    }
+
     public X509Certificate getCaCertificate() {
         return caCertificate;
     }

@@ -1,0 +1,29 @@
+package io.spotline.cli.option;
+
+import io.spotline.coordinator.web.WebPage;
+import io.spotline.protocol.message.JobReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Writes a job's web page to a file. */
+public final class HtmlReportOption {
+    @Option(
+            names = "--html",
+            paramLabel = "FILE",
+            description = "Writes the report as a self-contained web page.")
+    private @Nullable Path path;
+
+    /** Creates the file's directory, so that a bad path fails before the run. */
+    public void prepareOutput() throws IOException {
+        ExperimentFiles.prepareOutput(path);
+    }
+
+    public void writeReport(JobReport report) throws IOException {
+        if (path != null) {
+            Files.writeString(path, WebPage.formatReportPage(report));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+// The stage graph: one column per level of the DAG, from the sources on the left.
+
+const NODE_HEIGHT = 22;
+const ROW_HEIGHT = 32;
+const MIN_COLUMN_WIDTH = 32;
+const MAX_COLUMN_WIDTH = 190;
+const CHARACTER_WIDTH = 6.5;
+
+const PROTECTION_LEVELS = [
+  ["lineage", "lineage only"],
+  ["copies", "peer copies"],
+  ["pending", "checkpoint uploading"],
+  ["checkpoint", "checkpoint"],
+  ["output", "job output"],
+];
+
+function getProtectionLevel(stage) {
+  if (stage.output_kind === "sink") return "output";
+  if (stage.checkpoint_state === "pending") return "pending";
+  if (stage.checkpoint_state !== "none") return "checkpoint";
+  return stage.copy_count > 1 ? "copies" : "lineage";
+}
+
+function formatProtection(stage) {
+  if (stage.output_kind === "sink") return "job output";
+  const copies = stage.copy_count > 1 ? [`${stage.copy_count} copies`] : [];
+  const checkpoint = stage.checkpoint_state === "none" ? [] : [`checkpoint ${stage.checkpoint_state}`];
+  return [...copies, ...checkpoint].join(", ") || "lineage only";
+}
+
+function describeStage(stage) {
+  const progress =
+    stage.task_count === 0
+      ? "waits for its inputs"
+      : `${formatCount(stage.finished_task_count)} of ${formatCount(stage.task_count)} tasks, ` +
+        `${formatCount(stage.running_task_count)} running, ${formatCount(stage.rebuilt_task_count)} rebuilt, ` +
+        `${formatBytes(stage.stored_bytes)}`;
+  const operators = stage.operator_names.join(" → ");
+  return `Stage ${stage.stage_index} (${stage.name}): ${progress}; ${formatProtection(stage)}. ${operators}`;
+}
+
+/** Returns the column and row of each stage. `stages` is in topological order. */
+function computeGraphLayout(stages) {
+  const positions = [];
+  for (const stage of stages) {
+    const column = Math.max(0, ...stage.inputs.map((input) => positions[input.stage_index].column + 1));
+    positions.push({ column, row: 0 });
+  }
+  // Each stage takes the free row nearest to its first input, which keeps chains straight.
+  const occupiedCells = new Set();
+  const sortedStages = [...stages].sort(
+    (left, right) => positions[left.stage_index].column - positions[right.stage_index].column,
+  );
+  for (const stage of sortedStages) {
+    const position = positions[stage.stage_index];
+    const mainInputs = stage.inputs.filter((input) => input.kind === "narrow" || input.kind === "shuffle");
+    const inputRows = mainInputs.map((input) => positions[input.stage_index].row);
+    const preferredRow = inputRows.length > 0 ? Math.min(...inputRows) : 0;
+    for (let step = 0; ; step++) {
+      position.row = preferredRow + (step % 2 === 1 ? (step + 1) / 2 : -step / 2);
+      if (!occupiedCells.has(`${position.column},${position.row}`)) break;
+    }
+    occupiedCells.add(`${position.column},${position.row}`);
+  }
+  const minRow = Math.min(...positions.map((position) => position.row));
+  return positions.map(({ column, row }) => ({ column, row: row - minRow }));
+}
+
+function createEdgePath(source, target, nodeWidth, isAdjacent) {
+  const [startX, startY] = [source.x + nodeWidth, source.y + NODE_HEIGHT / 2];
+  const [endX, endY] = [target.x, target.y + NODE_HEIGHT / 2];
+  const createCurve = (fromX, fromY, toX, toY) =>
+    `C${(fromX + toX) / 2},${fromY} ${(fromX + toX) / 2},${toY} ${toX},${toY}`;
+  if (isAdjacent) return `M${startX},${startY}${createCurve(startX, startY, endX, endY)}`;
+  // A longer edge runs between two rows, so that it crosses no stage.
+  const channelY = startY + (endY < startY ? -ROW_HEIGHT : ROW_HEIGHT) / 2;
+  return (
+    `M${startX},${startY}${createCurve(startX, startY, startX + 9, channelY)}` +
+    `H${endX - 9}${createCurve(endX - 9, channelY, endX, endY)}`
+  );
+}
+
+function createStageNode(stage, { x, y }, width, isSelected) {
+  const maxLength = Math.floor(width / CHARACTER_WIDTH) - 1;
+  const fullLabel = `${stage.stage_index}: ${stage.name}`;
+  const shortLabel = maxLength < 8 ? `${stage.stage_index}` : `${fullLabel.slice(0, maxLength - 1)}…`;
+  const progress = stage.task_count > 0 ? stage.finished_task_count / stage.task_count : 0;
+  const box = { x, y, width, height: NODE_HEIGHT, rx: 4 };
+  const classes = ["stage", getProtectionLevel(stage)];
+  if (stage.running_task_count > 0) classes.push("running");
+  if (isSelected) classes.push("selected");
+  return createSvgElement(
+    "g",
+    { class: classes.join(" "), tabindex: 0, "data-index": stage.stage_index },
+    createSvgElement("title", {}, describeStage(stage)),
+    createSvgElement("rect", { ...box, class: "background" }),
+    createSvgElement("rect", { ...box, class: "progress", width: width * progress }),
+    createSvgElement("rect", { ...box, class: "outline" }),
+    createSvgElement(
+      "text",
+      { x: x + width / 2, y: y + NODE_HEIGHT / 2 },
+      fullLabel.length <= maxLength && maxLength >= 8 ? fullLabel : shortLabel,
+    ),
+    stage.rebuilt_task_count > 0 && createSvgElement("circle", { cx: x + width - 1, cy: y + 1, r: 3.5 }),
+  );
+}
+
+function createStageGraph() {
+  const svg = createSvgElement("svg", { id: "graph" });
+  const container = createElement("div", { class: "graph" }, svg);
+  const details = createElement("p", { id: "stage-details", class: "muted" });
+  let stages = [];
+  let selectedIndex = -1;
+
+  function drawGraph() {
+    if (stages.length === 0) return;
+    const layout = computeGraphLayout(stages);
+    const columnCount = 1 + Math.max(...layout.map(({ column }) => column));
+    const columnWidth = Math.min(
+      MAX_COLUMN_WIDTH,
+      Math.max(MIN_COLUMN_WIDTH, Math.floor(container.clientWidth / columnCount)),
+    );
+    const nodeWidth = Math.round(columnWidth * 0.68);
+    const points = layout.map(({ column, row }) => ({ x: 2 + column * columnWidth, y: 5 + row * ROW_HEIGHT }));
+    const edges = stages.flatMap(({ stage_index: target, inputs }) =>
+      inputs.map(({ stage_index: source, kind }) =>
+        createSvgElement("path", {
+          class: `edge ${kind} ${source === selectedIndex || target === selectedIndex ? "selected" : ""}`,
+          d: createEdgePath(
+            points[source],
+            points[target],
+            nodeWidth,
+            layout[source].column + 1 === layout[target].column,
+          ),
+        }),
+      ),
+    );
+    const nodes = stages.map((stage, index) =>
+      createStageNode(stage, points[index], nodeWidth, index === selectedIndex),
+    );
+    svg.setAttribute("width", columnCount * columnWidth);
+    svg.setAttribute("height", Math.max(...points.map(({ y }) => y)) + ROW_HEIGHT);
+    setChildren(svg, [...edges, ...nodes]);
+    details.textContent = selectedIndex < 0 ? "Select a stage for details." : describeStage(stages[selectedIndex]);
+  }
+
+  function selectStage(event) {
+    const node = event.target.closest(".stage");
+    if (node && (event.type === "click" || event.key === "Enter")) {
+      selectedIndex = Number(node.dataset.index);
+      drawGraph();
+      svg.querySelector(".stage.selected").focus();
+    }
+  }
+
+  svg.addEventListener("click", selectStage);
+  svg.addEventListener("keydown", selectStage);
+  new ResizeObserver(() => requestAnimationFrame(drawGraph)).observe(container);
+  const legend = createLegend(
+    [...PROTECTION_LEVELS, ["rebuilt", "dot: tasks were rebuilt"]],
+    "Fill: finished tasks. Dashed: broadcast or summary.",
+  );
+  return {
+    element: createSection("Stages and protection", container, legend, details),
+    setStages(newStages) {
+      stages = newStages;
+      drawGraph();
+    },
+  };
+}
