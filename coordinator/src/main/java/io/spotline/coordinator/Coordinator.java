@@ -110,6 +110,7 @@ public final class Coordinator implements AutoCloseable {
                                 environment.schedulerFactory(),
                                 config.minWorkerCount(),
                                 config.workerTimeout(),
+                                config.autoscaling(),
                                 environment.cleanupDelays()));
         RaftSettings raftSettings =
                 new RaftSettings(

@@ -1,6 +1,7 @@
 package io.spotline.coordinator;
 
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.scheduler.AutoscalingConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +27,8 @@ public record CoordinatorConfig(
         Path credentialsPath,
         int minWorkerCount,
         Duration workerTimeout,
-        Duration electionTimeout) {
+        Duration electionTimeout,
+        AutoscalingConfig autoscaling) {
     public static final int DEFAULT_MIN_WORKER_COUNT = 1;
     public static final Duration DEFAULT_WORKER_TIMEOUT = Duration.ofSeconds(3);
     public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
@@ -48,6 +50,11 @@ public record CoordinatorConfig(
             throw new IllegalArgumentException(
                     "minWorkerCount=" + minWorkerCount + " must be at least 1");
         }
+        if (autoscaling.isEnabled() && autoscaling.maxWorkerCount() < minWorkerCount) {
+            throw new IllegalArgumentException(
+                    "minWorkerCount=%d exceeds maxWorkerCount=%d"
+                            .formatted(minWorkerCount, autoscaling.maxWorkerCount()));
+        }
         validateTimeout("workerTimeout", workerTimeout);
         validateTimeout("electionTimeout", electionTimeout);
     }
@@ -67,7 +74,8 @@ public record CoordinatorConfig(
                 credentialsPath,
                 DEFAULT_MIN_WORKER_COUNT,
                 DEFAULT_WORKER_TIMEOUT,
-                DEFAULT_ELECTION_TIMEOUT);
+                DEFAULT_ELECTION_TIMEOUT,
+                AutoscalingConfig.OFF);
     }
 
     private static void validateTimeout(String name, Duration timeout) {

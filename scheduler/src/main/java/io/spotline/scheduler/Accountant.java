@@ -31,6 +31,15 @@ final class Accountant {
         return pricesByPool.getOrDefault(pool, 1.0);
     }
 
+    double getMeanPrice() {
+        return priceSum / Math.max(1, fleet.getWorkerCount());
+    }
+
+    /** Returns the share of the fleet that each job pays for. */
+    double getFleetShare() {
+        return 1.0 / Math.max(1, jobs.size());
+    }
+
     void setPrice(PriceChanged record) {
         pricesByPool.put(record.getPool(), record.getPrice());
         updatePriceSum();
@@ -125,7 +134,7 @@ final class Accountant {
                         .setTimeSeconds(elapsedSeconds)
                         .setWorkerCount(fleet.getWorkerCount())
                         .setRunningTaskCount(Math.min(job.load, fleet.getSlotCount()))
-                        .setMeanPrice(priceSum / Math.max(1, fleet.getWorkerCount()))
+                        .setMeanPrice(getMeanPrice())
                         .setRevocationCount(job.counters.getRevocationCount())
                         .setSavedCheckpointCount(job.savedCheckpointCount)
                         .setUploadedBytes(job.counters.getUploadedBytes())

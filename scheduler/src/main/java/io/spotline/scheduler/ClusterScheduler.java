@@ -32,6 +32,8 @@ public final class ClusterScheduler implements Scheduler {
     private final Outbox outbox;
     private final WorkerEvents workerEvents;
     private final WorkerLifecycle lifecycle;
+    private final FleetSizer sizer;
+    private final Forecaster forecaster;
 
     /** Whether the records of earlier leaders have all been delivered. */
     private boolean hasStarted;
@@ -61,6 +63,8 @@ public final class ClusterScheduler implements Scheduler {
         outbox = parts.outbox;
         workerEvents = new WorkerEvents(jobsById, parts);
         lifecycle = new WorkerLifecycle(jobsById, parts);
+        sizer = new FleetSizer(config, jobsById, parts, lifecycle);
+        forecaster = new Forecaster(config.autoscaling(), parts);
     }
 
     @Override
@@ -142,7 +146,11 @@ public final class ClusterScheduler implements Scheduler {
                     workerEvents.applyFetch(worker, event.getInputsFetchedAttemptId(), false);
             case STARTED_ATTEMPT_ID ->
                     workerEvents.applyFetch(worker, event.getStartedAttemptId(), true);
-            case TASK_SUCCEEDED -> workerEvents.applySuccess(worker, event.getTaskSucceeded());
+            case TASK_SUCCEEDED -> {
+                workerEvents.applySuccess(worker, event.getTaskSucceeded());
+                sizer.applySuccess(event.getTaskSucceeded());
+            }
+            case SOURCE_READ -> sizer.applySourceRead(event.getSourceRead());
             case TASK_FAILED -> workerEvents.applyFailure(worker, event.getTaskFailed());
             case TRANSFER_FINISHED ->
                     workerEvents.applyTransfer(worker, event.getTransferFinished());
@@ -162,6 +170,9 @@ public final class ClusterScheduler implements Scheduler {
 
     private void applyRecord(MetadataRecord record) {
         JobRun job = jobsById.get(record.getJobId());
+        if (record.hasJobEnded()) {
+            forecaster.addEndedJob(record.getJobEnded());
+        }
         if (record.hasJobSubmitted()) {
             startJob(
                     new JobRun(
@@ -336,6 +347,7 @@ public final class ClusterScheduler implements Scheduler {
 
     private void runHousekeeping(long nowMicros) {
         lifecycle.endExpiredQuarantines();
+        sizer.resizeFleet();
         lifecycle.releaseDrainedWorkers();
         parts.lineage.propagateChanges();
         parts.reclaimer.evictPartitions();
@@ -348,6 +360,7 @@ public final class ClusterScheduler implements Scheduler {
             updateStallReason(job);
             parts.attempts.cancelUnneededAttempts(job);
             parts.accountant.sampleTimeline(job, HOUSEKEEPING_INTERVAL_MICROS / 1e6);
+            forecaster.updateForecastIfDue(job);
             if (isAccountingDue && !job.isEnding) {
                 parts.accountant.proposeAccounting(job);
             }
@@ -417,8 +430,19 @@ public final class ClusterScheduler implements Scheduler {
     @Override
     public Optional<JobReport> createJobReport(long jobId, long nowMicros) {
         advanceTime(nowMicros);
-        return Optional.ofNullable(jobsById.get(jobId))
-                .map(job -> JobReports.createReport(job, nowMicros).build());
+        JobRun job = jobsById.get(jobId);
+        if (job == null) {
+            return Optional.empty();
+        }
+        if (job.isCommitDecided) {
+            forecaster.updateForecastIfDue(job);
+        }
+        return Optional.of(JobReports.createReport(job, nowMicros).build());
+    }
+
+    @Override
+    public int getUsableWorkerCount() {
+        return sizer.getUsableWorkerCount();
     }
 
     @Override

@@ -93,6 +93,13 @@ final class Fleet {
         indexWorker(worker);
     }
 
+    void withdrawRetirement(WorkerState worker) {
+        worker.isRetiring = false;
+        worker.isDraining = false;
+        drainingWorkers.remove(worker);
+        indexWorker(worker);
+    }
+
     void setQuarantined(WorkerState worker, boolean isQuarantined) {
         worker.isQuarantined = isQuarantined;
         indexWorker(worker);

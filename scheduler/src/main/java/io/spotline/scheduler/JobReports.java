@@ -22,6 +22,8 @@ final class JobReports {
                 .setJobId(Identifiers.formatId(job.id))
                 .setName(definition.getName())
                 .setOutputUri(definition.getOutputUri())
+                .setDeadlineSeconds(job.submission.getOptions().getDeadlineSeconds())
+                .setMaxBillRatio(job.submission.getOptions().getMaxBillRatio())
                 .setPolicy(job.policy.getName())
                 .setSavedCheckpointCount(job.savedCheckpointCount)
                 .setSavedCheckpointBytes((double) job.savedCheckpointBytes)

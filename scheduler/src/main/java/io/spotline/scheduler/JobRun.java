@@ -69,6 +69,7 @@ final class JobRun {
     long savedCheckpointBytes;
     int completedStageCount;
     long usefulMicros;
+    double nextForecastSeconds;
 
     /** The number of attempts that are not blocked. */
     int load;

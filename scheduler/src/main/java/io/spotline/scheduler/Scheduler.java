@@ -26,4 +26,9 @@ public interface Scheduler {
     Optional<JobReport> createJobReport(long jobId, long nowMicros);
 
     List<WorkerStatus> createWorkerStatuses(long nowMicros);
+
+    /** Returns the number of workers that the jobs can use, or 0 while that is unknown. */
+    default int getUsableWorkerCount() {
+        return 0;
+    }
 }

@@ -16,4 +16,21 @@ public record SchedulerConfig(
         int minWorkerCount,
         long registrationGraceMicros,
         long tickMicros,
-        long accountingIntervalMicros) {}
+        long accountingIntervalMicros,
+        AutoscalingConfig autoscaling) {
+    /** Creates settings without autoscaling. */
+    public SchedulerConfig(
+            long leaderEpoch,
+            int minWorkerCount,
+            long registrationGraceMicros,
+            long tickMicros,
+            long accountingIntervalMicros) {
+        this(
+                leaderEpoch,
+                minWorkerCount,
+                registrationGraceMicros,
+                tickMicros,
+                accountingIntervalMicros,
+                AutoscalingConfig.OFF);
+    }
+}

@@ -4,6 +4,7 @@ import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class StageRun {
     long storedBytes;
     long computeMicros;
     long maxTaskMicros;
+    long storeWaitMicros;
     long spilledBytes;
     int rebuiltCount;
     int restoredCount;
@@ -87,10 +89,13 @@ final class StageRun {
         this.index = index;
         this.plan = plan;
         sourceBytes =
-                plan.getSource().getTasksList().stream()
-                        .flatMap(task -> task.getSplitsList().stream())
-                        .mapToLong(split -> split.getEndOffset() - split.getStartOffset())
-                        .sum();
+                plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
+    }
+
+    static long sumSplitBytes(SourceTask task) {
+        return task.getSplitsList().stream()
+                .mapToLong(split -> split.getEndOffset() - split.getStartOffset())
+                .sum();
     }
 
     /** Returns the share of the tasks that have a result. */

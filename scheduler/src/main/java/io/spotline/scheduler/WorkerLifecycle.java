@@ -67,8 +67,14 @@ final class WorkerLifecycle {
                                         partition ->
                                                 partition.stage.isFrontier()
                                                         && partition.holders.size() == 1);
-        recordRevocation(worker.id, worker.pool, isDrained, worker.toString());
-        lossTimesByWorkerId.put(worker.id, outbox.getNowMicros());
+        if (worker.isRetiring && worker.isReleased) {
+            for (JobRun job : jobsById.values()) {
+                job.counters.setReleasedWorkerCount(job.counters.getReleasedWorkerCount() + 1);
+            }
+        } else {
+            recordRevocation(worker.id, worker.pool, isDrained, worker.toString());
+            lossTimesByWorkerId.put(worker.id, outbox.getNowMicros());
+        }
         if (lossTimesByWorkerId.size() > MAX_REMEMBERED_LOSSES) {
             lossTimesByWorkerId.pollFirstEntry();
         }
@@ -110,10 +116,10 @@ final class WorkerLifecycle {
     }
 
     void startDrain(WorkerState worker, RevocationNotice notice) {
-        if (!worker.isDraining) {
+        if (!worker.isDraining || (worker.isRetiring && !worker.isReleased)) {
+            worker.isRetiring = false;
             fleet.markDraining(worker, outbox.getNowMicros() + notice.getRemainingMicros());
-            parts.replicator.withdrawDestination(worker);
-            worker.partitions.forEach(parts.replicator::markChanged);
+            evacuateWorker(worker);
             for (Attempt attempt : List.copyOf(worker.attemptsById.values())) {
                 if (!attempt.hasStarted
                         && !TaskDispatcher.canFinishTask(
@@ -122,6 +128,12 @@ final class WorkerLifecycle {
                 }
             }
         }
+    }
+
+    /** Moves the data of a draining worker, and the copies planned for it, to other workers. */
+    void evacuateWorker(WorkerState worker) {
+        parts.replicator.withdrawDestination(worker);
+        worker.partitions.forEach(parts.replicator::markChanged);
     }
 
     /** Lets draining workers exit, and so stop being billed, once nothing depends on them. */
@@ -134,6 +146,7 @@ final class WorkerLifecycle {
                                     partition ->
                                             partition.countSafeHolders()
                                                     >= Math.max(1, partition.stage.copyCount))) {
+                worker.isReleased = true;
                 outbox.getMessage(worker).setReleased(true);
             }
         }

@@ -30,6 +30,11 @@ final class WorkerState {
 
     boolean isRegistered = true;
     boolean isDraining;
+
+    /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
+    boolean isRetiring;
+
+    boolean isReleased;
     boolean isQuarantined;
     boolean reachesStore = true;
     long revocationMicros;

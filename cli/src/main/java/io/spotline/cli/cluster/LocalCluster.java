@@ -38,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
 
     public static final String STORE_NAME = "store";
 
+    private static final String AUTOSCALER_NAME = "autoscaler";
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration START_POLL_TIMEOUT = Duration.ofSeconds(1);
@@ -222,6 +223,17 @@ public final class LocalCluster implements AutoCloseable {
                 descriptor.workerJvmOptions());
     }
 
+    public void startAutoscaler() throws IOException {
+        processes.startProcess(
+                AUTOSCALER_NAME,
+                List.of(
+                        Installation.getLauncher().toString(),
+                        "cluster",
+                        "autoscale",
+                        "--cluster=" + directory),
+                Map.of());
+    }
+
     /** Kills the processes together. Their disks vanish at once and are freed in the background. */
     public void revokeProcesses(List<String> names) throws IOException, InterruptedException {
         processes.killProcesses(names);
@@ -236,6 +248,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills all processes and deletes the workers' disks; replicated state stays. */
     public void stopProcesses() throws IOException, InterruptedException {
+        // Otherwise it could start a worker while the others are being killed.
+        processes.killProcesses(List.of(AUTOSCALER_NAME));
         List<String> names = processes.listNames();
         processes.killProcesses(names);
         processes.removeExitedProcesses();

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterUpCommand.class,
             ClusterDownCommand.class,
-            ClusterStatusCommand.class
+            ClusterStatusCommand.class,
+            ClusterAutoscaleCommand.class
         })
 final class ClusterCommand {}

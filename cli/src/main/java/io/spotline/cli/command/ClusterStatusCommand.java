@@ -24,10 +24,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
         try (ApiClient client = connection.createClient()) {
             ClusterStatus status = client.getClusterStatus();
             String store =
-                    "store %s is %s%n"
+                    "store %s is %s%n%d workers are up; the jobs can use %d%n"
                             .formatted(
                                     status.getStoreUri(),
-                                    status.getStoreReachable() ? "reachable" : "unreachable");
+                                    status.getStoreReachable() ? "reachable" : "unreachable",
+                                    status.getWorkersCount(),
+                                    status.getUsableWorkerCount());
             output.printResult(
                     status,
                     String.join("\n", store, formatCoordinators(status), formatWorkers(status)));

@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
         description =
                 "Starts a store, coordinators and workers on this machine, in the background.")
 final class ClusterUpCommand implements Callable<Integer> {
+    private static final String LOCAL_WORKER_STARTUP_TIME = "10s";
+
     @Mixin private ClusterDirectoryOption clusterOption = new ClusterDirectoryOption();
 
     @Option(
@@ -59,6 +61,12 @@ final class ClusterUpCommand implements Callable<Integer> {
             description = "An option of 'spotline store', as in --store-option=--latency=20ms.")
     private List<String> storeArguments = new ArrayList<>();
 
+    @Option(
+            names = "--autoscale",
+            description =
+                    "Runs only as many of --workers as the jobs can use, and replaces lost ones.")
+    private boolean autoscales;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         int count =
@@ -76,11 +84,23 @@ final class ClusterUpCommand implements Callable<Integer> {
                         .setCoordinatorCount(coordinatorCount)
                         .addCoordinatorArgument("--min-workers=" + minWorkerCount);
         storeArguments.forEach(config::addStoreArgument);
+        if (autoscales) {
+            if (count < minWorkerCount) {
+                throw new IllegalArgumentException(
+                        "--autoscale needs --workers=%d to be at least --min-workers=%d"
+                                .formatted(count, minWorkerCount));
+            }
+            config.addCoordinatorArgument("--autoscale=" + count)
+                    .addCoordinatorArgument("--worker-startup-time=" + LOCAL_WORKER_STARTUP_TIME);
+        }
         if (store != null) {
             config.setStoreUri(StorageUris.resolveUri(store, Path.of("")));
         }
         LocalCluster cluster =
                 LocalCluster.startPersistentCluster(clusterOption.getDirectory(), config);
+        if (autoscales) {
+            cluster.startAutoscaler();
+        }
         System.out.print(
                 new Table()
                         .addRow("cluster", cluster.getDirectory())

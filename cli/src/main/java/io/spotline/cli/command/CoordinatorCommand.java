@@ -1,10 +1,12 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.ExitCode;
+import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +56,21 @@ final class CoordinatorCommand implements Callable<Integer> {
             description = "An election starts after one to two times this silence. Default: 500ms.")
     private Duration electionTimeout = CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT;
 
+    @Option(
+            names = "--autoscale",
+            paramLabel = "MAX_WORKERS",
+            converter = Converters.PositiveCount.class,
+            description =
+                    "Releases the workers that the jobs cannot use. An autoscaler must start new ones. Default: off.")
+    private int maxWorkerCount;
+
+    @Option(
+            names = "--worker-startup-time",
+            paramLabel = "DURATION",
+            description =
+                    "The longest time that an autoscaler needs to start a worker. Default: 4m.")
+    private Duration workerStartupTime = AutoscalingConfig.DEFAULT_WORKER_STARTUP_TIME;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         CoordinatorConfig config =
@@ -66,7 +83,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                         member.getCredentialsDirectory(),
                         minWorkerCount,
                         workerTimeout,
-                        electionTimeout);
+                        electionTimeout,
+                        new AutoscalingConfig(maxWorkerCount, workerStartupTime));
         // SIGTERM needs no handler: a coordinator acknowledges only what is already durable.
         Coordinator.start(config).awaitTermination();
         return ExitCode.SUCCESS.getNumber();

@@ -31,6 +31,7 @@ final class StatusCommand extends JobCommand {
                 report,
                 JobFormats.formatHeadline(report)
                         + "\n"
+                        + JobFormats.formatForecast(report)
                         + JobFormats.formatProgress(report.getStagesList())
                         + JobFormats.formatFailure(report));
         return ExitCode.SUCCESS;

@@ -2,6 +2,7 @@ package io.spotline.cli.demo;
 
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.ExperimentFiles;
+import io.spotline.cli.option.JobLimitOptions;
 import io.spotline.cli.option.PolicyOption;
 import io.spotline.cli.option.StoreProfileOption;
 import io.spotline.cli.option.TemporaryClusterOptions;
@@ -70,6 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Mixin StoreProfileOption storeProfile = new StoreProfileOption();
     @Mixin PolicyOption policyOption = new PolicyOption();
+    @Mixin JobLimitOptions limitOptions = new JobLimitOptions();
     @Mixin ExperimentFiles files = new ExperimentFiles();
     @Mixin TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
     @Mixin WaitOptions waitOptions = new WaitOptions();

@@ -18,7 +18,6 @@ import io.spotline.examples.nightly.NightlyDigests;
 import io.spotline.examples.nightly.NightlyDigests.Digest;
 import io.spotline.examples.nightly.NightlyPipeline;
 import io.spotline.examples.nightly.Scale;
-import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.storage.LocalFiles;
@@ -115,7 +114,8 @@ final class DemoRun {
                         NightlyPipeline.class.getName(),
                         Map.of("input", "s3://" + INPUT_BUCKET),
                         OUTPUT_URI,
-                        JobOptions.newBuilder()
+                        options.limitOptions
+                                .createJobOptions()
                                 .setPolicy(options.policyOption.getPolicy().getName())
                                 .build());
         ClusterConfig config = createClusterConfig();

@@ -4,13 +4,16 @@ import static io.spotline.cli.display.Formats.formatBytes;
 import static io.spotline.cli.display.Formats.formatCount;
 import static io.spotline.cli.display.Formats.formatSeconds;
 
+import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.Forecast;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PolicyDecision;
 import io.spotline.protocol.message.StageReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Text forms of a {@link JobReport}. Results of several lines end with a line feed. */
 public final class JobFormats {
@@ -36,32 +39,69 @@ public final class JobFormats {
         return report.getState() + (reason.isEmpty() ? "" : " (" + reason + ")");
     }
 
+    /** Returns a line with the forecast of an unfinished job, and one for each warning. */
+    public static String formatForecast(JobReport report) {
+        StringBuilder text = new StringBuilder();
+        if (report.hasForecast() && !JobStates.isTerminal(report.getState())) {
+            Forecast forecast = report.getForecast();
+            text.append(
+                    String.format(
+                            Locale.ROOT,
+                            "forecast (%s): %s in total, ending at %s; bill %s price-weighted, %.2f of on-demand\n",
+                            forecast.getReferenceJobId().isEmpty()
+                                    ? "extrapolated"
+                                    : "from job " + forecast.getReferenceJobId(),
+                            formatSeconds(forecast.getWallSeconds()),
+                            Formats.formatTime(
+                                    report.getSubmittedEpochSeconds() + forecast.getWallSeconds()),
+                            formatSeconds(forecast.getPriceWeightedWorkerSeconds()),
+                            forecast.getBillRatio()));
+        }
+        listWarnings(report)
+                .forEach(warning -> text.append("warning: ").append(warning).append('\n'));
+        return text.toString();
+    }
+
+    static List<String> listWarnings(JobReport report) {
+        return Stream.of(
+                        report.getForecast().getDeadlineWarning(),
+                        report.getForecast().getBillWarning())
+                .filter(warning -> !warning.isEmpty())
+                .toList();
+    }
+
     /** Returns the job's accounting. */
     public static String formatSummary(JobReport report) {
         return new Table()
-                .addRow("job", report.getJobId() + " (" + report.getName() + ")")
-                .addRow("state", formatState(report))
-                .addRow("output", report.getOutputUri())
-                .addRow("policy", report.getPolicy())
-                .addRow("wall time", formatSeconds(report.getWallSeconds()))
-                .addRow("compute time", formatSeconds(report.getComputeSeconds()))
-                .addRow("  recomputed", formatSeconds(report.getRecomputedSeconds()))
-                .addRow("billed worker time", formatSeconds(report.getBilledWorkerSeconds()))
-                .addRow("  price-weighted", formatSeconds(report.getPriceWeightedWorkerSeconds()))
-                .addRow("revocations", report.getRevocationCount())
-                .addRow("leader changes", report.getLeaderChangeCount())
-                .addRow("saved checkpoints", report.getSavedCheckpointCount())
-                .addRow("uploaded", formatBytes(report.getUploadedBytes()))
-                .addRow("copied to peers", formatBytes(report.getCopiedBytes()))
-                .addRow(
-                        "partitions",
-                        "%d rebuilt, %d restored, %d corrupt on workers, %d corrupt in checkpoints"
-                                .formatted(
-                                        report.getRebuiltPartitionCount(),
-                                        report.getRestoredPartitionCount(),
-                                        report.getCorruptPartitionCount(),
-                                        report.getCorruptCheckpointPartitionCount()))
-                .formatTable();
+                        .addRow("job", report.getJobId() + " (" + report.getName() + ")")
+                        .addRow("state", formatState(report))
+                        .addRow("output", report.getOutputUri())
+                        .addRow("policy", report.getPolicy())
+                        .addRow("wall time", formatSeconds(report.getWallSeconds()))
+                        .addRow("compute time", formatSeconds(report.getComputeSeconds()))
+                        .addRow("  recomputed", formatSeconds(report.getRecomputedSeconds()))
+                        .addRow(
+                                "billed worker time",
+                                formatSeconds(report.getBilledWorkerSeconds()))
+                        .addRow(
+                                "  price-weighted",
+                                formatSeconds(report.getPriceWeightedWorkerSeconds()))
+                        .addRow("revocations", report.getRevocationCount())
+                        .addRow("released workers", report.getReleasedWorkerCount())
+                        .addRow("leader changes", report.getLeaderChangeCount())
+                        .addRow("saved checkpoints", report.getSavedCheckpointCount())
+                        .addRow("uploaded", formatBytes(report.getUploadedBytes()))
+                        .addRow("copied to peers", formatBytes(report.getCopiedBytes()))
+                        .addRow(
+                                "partitions",
+                                "%d rebuilt, %d restored, %d corrupt on workers, %d corrupt in checkpoints"
+                                        .formatted(
+                                                report.getRebuiltPartitionCount(),
+                                                report.getRestoredPartitionCount(),
+                                                report.getCorruptPartitionCount(),
+                                                report.getCorruptCheckpointPartitionCount()))
+                        .formatTable()
+                + formatForecast(report);
     }
 
     /** Returns the progress and protection of {@code stages}. */

@@ -19,6 +19,7 @@ public final class ProgressDisplay implements AutoCloseable {
     private final boolean isTerminal;
     private final BitSet printedStageIndexes = new BitSet();
     private String printedState = "";
+    private int printedWarningCount;
     private long tableLineCount;
 
     public ProgressDisplay(PrintWriter writer, boolean isTerminal) {
@@ -44,6 +45,15 @@ public final class ProgressDisplay implements AutoCloseable {
             printedState = state;
             writer.printf("%9s  %s%n", Formats.formatSeconds(report.getWallSeconds()), state);
         }
+        List<String> warnings = JobFormats.listWarnings(report);
+        if (warnings.size() > printedWarningCount) {
+            warnings.forEach(
+                    warning ->
+                            writer.printf(
+                                    "%9s  warning: %s%n",
+                                    Formats.formatSeconds(report.getWallSeconds()), warning));
+        }
+        printedWarningCount = warnings.size();
         if (isTerminal) {
             drawTable(report);
         }
@@ -63,7 +73,10 @@ public final class ProgressDisplay implements AutoCloseable {
                         .limit(MAX_ACTIVE_STAGE_COUNT)
                         .toList();
         String text =
-                JobFormats.formatHeadline(report) + "\n" + JobFormats.formatProgress(activeStages);
+                JobFormats.formatHeadline(report)
+                        + "\n"
+                        + JobFormats.formatForecast(report)
+                        + JobFormats.formatProgress(activeStages);
         writer.print(DISABLE_LINE_WRAP + text + ENABLE_LINE_WRAP);
         tableLineCount = text.lines().count();
     }

@@ -43,6 +43,7 @@ public final class SubmissionOptions {
     private int minWorkerCount;
 
     @Mixin private PolicyOption policyOption = new PolicyOption();
+    @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
 
     public JobSubmission planJob() throws IOException {
         Map<String, String> allArguments = new LinkedHashMap<>(arguments);
@@ -50,7 +51,8 @@ public final class SubmissionOptions {
             throw new IllegalArgumentException("--input and --arg input=... exclude each other");
         }
         JobOptions options =
-                JobOptions.newBuilder()
+                limitOptions
+                        .createJobOptions()
                         .setPolicy(policyOption.getPolicy().getName())
                         .setMinWorkerCount(minWorkerCount)
                         .build();

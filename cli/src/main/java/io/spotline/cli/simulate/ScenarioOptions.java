@@ -5,6 +5,7 @@ import io.spotline.cli.option.Converters.PositiveCount;
 import io.spotline.cli.option.Converters.PositiveNumber;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.testbed.simulation.ControlProfile;
 import io.spotline.testbed.simulation.FleetProfile;
 import io.spotline.testbed.simulation.History;
@@ -164,6 +165,12 @@ final class ScenarioOptions {
                     "The profile or file of the earlier nights. Default: that of the night itself.")
     private @Nullable String historyTraceName;
 
+    @Option(
+            names = "--autoscale",
+            description =
+                    "Keeps only as many of --workers as the leader can use. New ones arrive after 90 to 240 s.")
+    private boolean autoscales;
+
     Scenario createBaseline(boolean isShared) throws IOException {
         JobProfile job =
                 jobReportPath == null
@@ -179,6 +186,13 @@ final class ScenarioOptions {
                         copyCpuSecondsPerGigabyte / 1e9,
                         toSeconds(startupDelay),
                         toSeconds(warmup));
+        if (autoscales) {
+            fleet =
+                    fleet.withAutoscaling(
+                            toDuration(
+                                    toSeconds(AutoscalingConfig.DEFAULT_WORKER_STARTUP_TIME)
+                                            / timeScale));
+        }
         double inputBytesPerSecond =
                 1e6
                         * Objects.requireNonNullElse(

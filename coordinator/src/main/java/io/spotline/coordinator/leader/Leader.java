@@ -89,7 +89,8 @@ final class Leader {
                         // Workers leave a silent leader after their own timeout, normally the same.
                         TimeUnit.MICROSECONDS.convert(context.workerTimeout()) * 5 / 4,
                         TICK_MICROS,
-                        ACCOUNTING_INTERVAL_MICROS);
+                        ACCOUNTING_INTERVAL_MICROS,
+                        context.autoscaling());
         SchedulerLoop newLoop =
                 new SchedulerLoop(
                         context.schedulerFactory().apply(config),

@@ -3,6 +3,7 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.coordinator.submission.SubmissionPlanner;
+import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.ObjectStore;
@@ -24,6 +25,7 @@ public record LeaderContext(
         Function<SchedulerConfig, Scheduler> schedulerFactory,
         int minWorkerCount,
         Duration workerTimeout,
+        AutoscalingConfig autoscaling,
         List<Duration> cleanupDelays) {
     public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
             List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));

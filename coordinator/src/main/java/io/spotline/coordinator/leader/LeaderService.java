@@ -167,6 +167,9 @@ public final class LeaderService {
                 .setLeaderId(leader.getMember().getMemberId())
                 .addAllCoordinators(leader.getMember().createMemberStatuses())
                 .addAllWorkers(leader.queryScheduler(Scheduler::createWorkerStatuses, List.of()))
+                .setUsableWorkerCount(
+                        leader.queryScheduler(
+                                (scheduler, _) -> scheduler.getUsableWorkerCount(), 0))
                 .setStoreReachable(leader.isStoreReachable())
                 .setStoreUri(context.layout().storeUri())
                 .build();

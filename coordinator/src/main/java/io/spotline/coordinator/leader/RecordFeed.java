@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * Selects the committed records for one scheduler, in log order. A {@code checkpoint_saved} record
- * is held until it is in the decision log. Jobs that ended before the tenure are left out.
+ * is held until it is in the decision log. Of a job that ended before the tenure, only the final
+ * report is delivered.
  */
 final class RecordFeed {
     private final DecisionWriter decisions;
@@ -66,7 +67,7 @@ final class RecordFeed {
         if (record.getJobSubmitted().hasGraph()) {
             unfinishedJobIds.add(jobId);
         }
-        if (jobId == 0 || unfinishedJobIds.contains(jobId)) {
+        if (jobId == 0 || record.hasJobEnded() || unfinishedJobIds.contains(jobId)) {
             receiver.accept(record);
         }
         if (record.hasJobEnded()) {

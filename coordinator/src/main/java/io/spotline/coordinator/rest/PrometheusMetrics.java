@@ -57,11 +57,17 @@ final class PrometheusMetrics {
                 "Coordinators by role.",
                 sumByLabel(
                         cluster.getCoordinatorsList(), "role", CoordinatorStatus::getRole, _ -> 1));
+        addGauge(
+                "usable_workers",
+                "Workers that the jobs can use.",
+                cluster.getUsableWorkerCount() > 0
+                        ? Map.of(Labels.EMPTY, (double) cluster.getUsableWorkerCount())
+                        : Map.of());
         List<WorkerStatus> workers = cluster.getWorkersList();
         addPoolGauge("workers", "Registered workers.", workers, _ -> 1);
         addPoolGauge(
                 "draining_workers",
-                "Workers with a revocation notice.",
+                "Workers with a revocation notice, or about to be released.",
                 workers,
                 worker -> worker.getDraining() ? 1 : 0);
         addPoolGauge("slots", "Task slots.", workers, WorkerStatus::getSlotCount);
@@ -110,6 +116,27 @@ final class PrometheusMetrics {
                 "Saved checkpoints.",
                 unfinished,
                 JobReport::getSavedCheckpointCount);
+        List<JobReport> forecast = unfinished.stream().filter(JobReport::hasForecast).toList();
+        addJobGauge(
+                "forecast_wall_seconds",
+                "Expected time from the submission to the end.",
+                forecast,
+                job -> job.getForecast().getWallSeconds());
+        addJobGauge(
+                "forecast_bill_ratio",
+                "Expected bill as a share of an on-demand run's.",
+                forecast,
+                job -> job.getForecast().getBillRatio());
+        addJobGauge(
+                "deadline_at_risk",
+                "1 if the forecast exceeds the deadline.",
+                forecast,
+                job -> job.getForecast().getDeadlineWarning().isEmpty() ? 0 : 1);
+        addJobGauge(
+                "bill_at_risk",
+                "1 if the forecast exceeds the maximum bill ratio.",
+                forecast,
+                job -> job.getForecast().getBillWarning().isEmpty() ? 0 : 1);
     }
 
     private void addPoolGauge(

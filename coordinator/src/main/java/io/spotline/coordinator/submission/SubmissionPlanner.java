@@ -53,6 +53,8 @@ public final class SubmissionPlanner {
                             + request.getOptions().getMinWorkerCount()
                             + " is negative");
         }
+        checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
+        checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
         GraphValidator.validateGraph(request.getGraph());
         return JobSubmitted.newBuilder()
                 .setDefinition(
@@ -73,6 +75,13 @@ public final class SubmissionPlanner {
                 .setOptions(request.getOptions())
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .build();
+    }
+
+    private static void checkJobLimit(String name, double value) throws RequestRefusedException {
+        if (!(value >= 0 && Double.isFinite(value))) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    name + "=" + value + " must be finite and at least 0");
+        }
     }
 
     /** Returns the one spelling of the URI, so that reservations can be compared as text. */

@@ -38,9 +38,18 @@ final class FairShareLink {
 
     /** Stops {@code flow} unless it has completed, and returns the bytes that it transferred. */
     double cancelFlow(Flow flow) {
-        advanceFlows();
+        double byteCount = getTransferredBytes(flow);
         flows.remove(flow);
         setTimer();
+        return byteCount;
+    }
+
+    boolean hasFlows() {
+        return !flows.isEmpty();
+    }
+
+    double getTransferredBytes(Flow flow) {
+        advanceFlows();
         return Math.min(bytesPerFlow, flow.endBytes()) - flow.startBytes();
     }
 

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the parts of one simulation, and applies submissions and faults to them. */
 final class SimulatedCluster {
@@ -46,6 +47,7 @@ final class SimulatedCluster {
 
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final SimulatedWorker[] workersBySlot;
+    private final @Nullable SimulatedAutoscaler autoscaler;
 
     SimulatedCluster(
             Scenario scenario,
@@ -68,6 +70,8 @@ final class SimulatedCluster {
         for (int slotIndex = 0; slotIndex < workersBySlot.length; slotIndex++) {
             startWorker(slotIndex, 0, 0);
         }
+        autoscaler = fleet.autoscaling().isEnabled() ? new SimulatedAutoscaler(this) : null;
+        clock.scheduleRepeatedly(1, this::reportSourceReads);
         clock.scheduleRepeatedly(control.quantumSeconds(), this::runQuantum);
         clock.scheduleRepeatedly(1, () -> jobs.forEach(checker::checkStallReport));
         scenario.trace().limitSlots(fleet.workerCount()).events().forEach(this::scheduleTraceEvent);
@@ -146,10 +150,16 @@ final class SimulatedCluster {
         int target = event.target();
         checker.hasWorkerFault |= event.kind().targetsSlot();
         switch (event.kind()) {
-            case REVOKE -> getWorkerInSlot(target).stopProcess(control.detectionSeconds());
+            case REVOKE -> {
+                getWorkerInSlot(target).stopProcess(control.detectionSeconds());
+                if (autoscaler != null) {
+                    autoscaler.revokeSlot(target);
+                }
+            }
             case RESTORE -> {
-                if (!getWorkerInSlot(target).isAlive()) {
-                    startWorker(target, fleet.startupSeconds(), fleet.warmupSeconds());
+                if ((autoscaler == null || autoscaler.restoreSlot(target))
+                        && !getWorkerInSlot(target).isAlive()) {
+                    startReplacement(target);
                 }
             }
             case PRICE -> {
@@ -163,6 +173,18 @@ final class SimulatedCluster {
             }
             case PAUSE -> getWorkerInSlot(target).pauseProcess(event.value());
             case KILL_LEADER -> leader.killLeader();
+        }
+    }
+
+    void startReplacement(int slotIndex) {
+        startWorker(slotIndex, fleet.startupSeconds(), fleet.warmupSeconds());
+    }
+
+    private void reportSourceReads() {
+        if (store.inputLink.hasFlows()) {
+            getLiveWorkers().stream()
+                    .filter(SimulatedWorker::isResponsive)
+                    .forEach(worker -> worker.tasks.reportSourceReads());
         }
     }
 

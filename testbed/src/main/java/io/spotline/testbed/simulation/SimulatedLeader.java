@@ -58,6 +58,10 @@ final class SimulatedLeader {
         return scheduler != null;
     }
 
+    int getUsableWorkerCount() {
+        return scheduler == null ? 0 : scheduler.getUsableWorkerCount();
+    }
+
     int getConnectionCount() {
         return connections.size();
     }
@@ -76,7 +80,8 @@ final class SimulatedLeader {
                                 1,
                                 EventQueue.toMicros(cluster.control.registrationGraceSeconds()),
                                 tickMicros,
-                                EventQueue.toMicros(ACCOUNTING_INTERVAL_SECONDS)));
+                                EventQueue.toMicros(ACCOUNTING_INTERVAL_SECONDS),
+                                cluster.fleet.autoscaling()));
         cluster.checker.noteElection();
         lastScheduleMicros = clock.getNowMicros() - tickMicros;
         log.getRetainedRecords().forEach(this::deliverRecord);

@@ -27,6 +27,10 @@ final class SimulatedStore {
             return flow == null ? 0 : link.cancelFlow(flow);
         }
 
+        double getTransferredBytes() {
+            return flow == null ? 0 : link.getTransferredBytes(flow);
+        }
+
         private void startFlow(double byteCount) {
             if (!isReachable()) {
                 worker.scheduleAfter(FAILURE_DELAY_SECONDS, () -> deliverResult(false));

@@ -270,7 +270,7 @@ final class SimulatedWorker {
             tasks.checkLocationTables();
         }
         if (message.getReleased()) {
-            if (!isDraining) {
+            if (!isDraining && !cluster.fleet.autoscaling().isEnabled()) {
                 throw new InvariantViolationException(
                         "%s was released without a notice".formatted(this));
             }

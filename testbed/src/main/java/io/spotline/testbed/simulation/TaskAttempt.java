@@ -26,6 +26,8 @@ final class TaskAttempt {
     long fetchEndMicros;
     long slotStartMicros;
     long computeMicros;
+    long cpuMicros;
+    long reportedSourceBytes;
 
     /** Of the computation and the read of the source, the number that have not finished. */
     int pendingStepCount;

@@ -4,6 +4,7 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
@@ -196,6 +197,7 @@ final class TaskRunner {
         double warmupSeconds = Math.min(taskSeconds, remainingWarmupSeconds);
         remainingWarmupSeconds -= warmupSeconds;
         double startCopyDelaySeconds = copyDelaySeconds;
+        attempt.cpuMicros = EventQueue.toMicros(taskSeconds + warmupSeconds);
         attempt.pendingStepCount = 1;
         worker.scheduleAfter(
                 taskSeconds + warmupSeconds,
@@ -215,8 +217,43 @@ final class TaskRunner {
                     attempt,
                     cluster.store.inputLink,
                     profile.sourceBytes() / profile.taskCount(),
-                    () -> finishStep(attempt));
+                    () -> {
+                        reportSourceRead(
+                                attempt.partition.stage.job,
+                                takeSourceBytes(
+                                        attempt, profile.sourceBytes() / profile.taskCount()));
+                        finishStep(attempt);
+                    });
         }
+    }
+
+    void reportSourceReads() {
+        Map<SimulatedJob, Long> bytesByJob = new LinkedHashMap<>();
+        for (TaskAttempt attempt : attempts.values()) {
+            if (attempt.phase == Phase.COMPUTING && attempt.storeRequest != null) {
+                bytesByJob.merge(
+                        attempt.partition.stage.job,
+                        takeSourceBytes(attempt, attempt.storeRequest.getTransferredBytes()),
+                        Long::sum);
+            }
+        }
+        bytesByJob.forEach(this::reportSourceRead);
+    }
+
+    /** Returns the part of {@code totalBytes} that has not been reported. */
+    private static long takeSourceBytes(TaskAttempt attempt, double totalBytes) {
+        long byteCount = (long) totalBytes - attempt.reportedSourceBytes;
+        attempt.reportedSourceBytes += byteCount;
+        return byteCount;
+    }
+
+    private void reportSourceRead(SimulatedJob job, long byteCount) {
+        worker.reportEvent(
+                WorkerEvent.newBuilder()
+                        .setSourceRead(
+                                SourceRead.newBuilder()
+                                        .setJobId(job.jobId)
+                                        .setByteCount(byteCount)));
     }
 
     private void startStoreRequest(
@@ -286,6 +323,10 @@ final class TaskRunner {
                         .setTaskSucceeded(
                                 TaskSucceeded.newBuilder()
                                         .setAttemptId(attemptId)
+                                        .setStoreWaitMicros(
+                                                partition.stage.profile.sourceBytes() > 0
+                                                        ? attempt.computeMicros - attempt.cpuMicros
+                                                        : 0)
                                         .setPartition(content.createInfo(objectId))));
     }
 

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class SourceInput {
 
     private final StoreClient store;
     private final MemoryPool memory;
+    private final SourceReadCounter readCounter;
+    private final LongAdder waitNanos = new LongAdder();
     private final List<Prefetch> prefetches = new ArrayList<>();
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
@@ -37,9 +41,14 @@ final class SourceInput {
 
     /** Reserves up to {@code maxPrefetchBytes}. The kernel already reads ahead in local files. */
     SourceInput(
-            StoreClient store, MemoryPool memory, List<InputSplit> splits, long maxPrefetchBytes) {
+            StoreClient store,
+            MemoryPool memory,
+            SourceReadCounter readCounter,
+            List<InputSplit> splits,
+            long maxPrefetchBytes) {
         this.store = store;
         this.memory = memory;
+        this.readCounter = readCounter;
         long availableBytes = maxPrefetchBytes;
         for (InputSplit split : splits) {
             long startOffset = Math.max(0, split.getStartOffset() - MARGIN_BYTES);
@@ -84,11 +93,12 @@ final class SourceInput {
         return rangeCount;
     }
 
-    private static MemorySegment fillSegment(
-            InputStream input, MemorySegment target, byte[] copyBuffer) throws IOException {
+    private MemorySegment fillSegment(InputStream input, MemorySegment target, byte[] copyBuffer)
+            throws IOException {
         long offset = 0;
         for (int byteCount; (byteCount = input.read(copyBuffer)) >= 0; offset += byteCount) {
             MemorySegment.copy(copyBuffer, 0, target, JAVA_BYTE, offset, byteCount);
+            readCounter.addBytes(byteCount);
         }
         if (offset != target.byteSize()) {
             throw new EOFException(
@@ -111,6 +121,11 @@ final class SourceInput {
         SourceStream stream = new SourceStream(object, offset, prefix);
         streams.add(stream);
         return stream;
+    }
+
+    /** Returns the time that the task has spent in reads beyond the prefetched ranges. */
+    long getWaitMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(waitNanos.sum());
     }
 
     @Nullable IOException getFailure() {
@@ -164,14 +179,19 @@ final class SourceInput {
             if (prefix.byteSize() > 0 && remainderOffset == object.length()) {
                 return length == 0 ? 0 : -1;
             }
+            long startNanos = System.nanoTime();
             try {
-                return store.callOnce(
-                        objects -> {
-                            if (remainder == null) {
-                                remainder = objects.openObject(object, remainderOffset);
-                            }
-                            return remainder.read(target, offset, length);
-                        });
+                int byteCount =
+                        store.callOnce(
+                                objects -> {
+                                    if (remainder == null) {
+                                        remainder = objects.openObject(object, remainderOffset);
+                                    }
+                                    return remainder.read(target, offset, length);
+                                });
+                waitNanos.add(System.nanoTime() - startNanos);
+                readCounter.addBytes(byteCount);
+                return byteCount;
             } catch (IOException e) {
                 if (failure == null) {
                     failure = e;

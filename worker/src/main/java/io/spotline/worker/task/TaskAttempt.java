@@ -81,7 +81,13 @@ final class TaskAttempt {
                 memory.getBudgetBytes()
                         / services.slots().getSlotCount()
                         / PREFETCHING_TASKS_PER_SLOT;
-        source = new SourceInput(services.store(), memory, spec.getSplitsList(), maxPrefetchBytes);
+        source =
+                new SourceInput(
+                        services.store(),
+                        memory,
+                        job.getSourceReads(),
+                        spec.getSplitsList(),
+                        maxPrefetchBytes);
     }
 
     WorkerJob getJob() {
@@ -252,6 +258,7 @@ final class TaskAttempt {
                         .setTaskSucceeded(
                                 TaskSucceeded.newBuilder()
                                         .setAttemptId(spec.getAttemptId())
+                                        .setStoreWaitMicros(source.getWaitMicros())
                                         .setPartition(info)));
     }
 
@@ -317,6 +324,7 @@ final class TaskAttempt {
         phase = Phase.FINISHED;
         releaseInputs();
         finishListener.run();
+        job.reportSourceRead(job.getSourceReads().takeBytes());
         reportEvent(event);
         job.removeAttempt();
     }

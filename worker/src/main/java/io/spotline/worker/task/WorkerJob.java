@@ -5,9 +5,11 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.shuffle.InputFetch;
@@ -31,6 +33,7 @@ final class WorkerJob {
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
     private final Path jarFile;
+    private final SourceReadCounter sourceReads;
     private @Nullable LoadedJob loadedJob;
     private boolean isLoading;
     private boolean isEnded;
@@ -42,6 +45,24 @@ final class WorkerJob {
         this.services = services;
         this.start = start;
         jarFile = services.fetchContext().directory().allocatePath("job", ".jar");
+        sourceReads =
+                new SourceReadCounter(
+                        byteCount ->
+                                services.getLoop().postAction(() -> reportSourceRead(byteCount)));
+    }
+
+    SourceReadCounter getSourceReads() {
+        return sourceReads;
+    }
+
+    void reportSourceRead(long byteCount) {
+        if (byteCount > 0 && !isEnded) {
+            SourceRead.Builder read =
+                    SourceRead.newBuilder()
+                            .setJobId(getDefinition().getJobId())
+                            .setByteCount(byteCount);
+            services.events().reportEvent(WorkerEvent.newBuilder().setSourceRead(read));
+        }
     }
 
     JobDefinition getDefinition() {
