@@ -141,6 +141,8 @@ final class Accountant {
                         .setRestoredBytes(job.counters.getRestoredBytes())
                         .setCopiedBytes(job.counters.getCopiedBytes())
                         .setReadSourceBytes(job.counters.getReadSourceBytes())
+                        .setForecastWallSeconds(job.counters.getForecast().getWallSeconds())
+                        .setForecastBillRatio(job.counters.getForecast().getBillRatio())
                         .build();
         job.history.addTimeline(sample);
         job.unproposedHistory.addTimeline(sample);
