@@ -1,0 +1,161 @@
+package io.spotline.scheduler;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerReport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Drives a scheduler step by step: records commit at once, and tasks finish when a test says so.
+ */
+final class ScriptedCluster {
+    static final long JOB_ID = 7;
+
+    record Lease(long workerId, TaskSpec task) {
+        int getStageIndex() {
+            return task.getKey().getStageIndex();
+        }
+    }
+
+    final Deque<Lease> leases = new ArrayDeque<>();
+    final List<MetadataRecord> records = new ArrayList<>();
+    final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
+    private final Scheduler scheduler =
+            new ClusterScheduler(new SchedulerConfig(1, 1, 1_000_000, 10_000, 1_000_000_000));
+    private long nowMicros = 1_000_000;
+
+    void addWorker(long workerId, int slotCount) {
+        Registration.Builder registration =
+                Registration.newBuilder()
+                        .setPeer(Peer.newBuilder().setWorkerId(workerId))
+                        .setSlotCount(slotCount)
+                        .setPool("pool-" + workerId % 2);
+        deliverEvent(new SchedulerEvent.WorkerRegistered(registration.build()));
+    }
+
+    void removeWorker(long workerId) {
+        leases.removeIf(lease -> lease.workerId() == workerId);
+        deliverEvent(new SchedulerEvent.WorkerLost(workerId));
+    }
+
+    /** Submits a source, {@code stageCount - 2} inner stages and a sink, linked by {@code kind}. */
+    void submitChain(int stageCount, int taskCount, InputKind kind, PolicyKind policy) {
+        StageGraph.Builder graph = StageGraph.newBuilder();
+        OutputKind outputKind =
+                kind == InputKind.INPUT_KIND_SHUFFLE
+                        ? OutputKind.OUTPUT_KIND_SHUFFLED
+                        : OutputKind.OUTPUT_KIND_PARTITIONED;
+        for (int index = 0; index < stageCount; index++) {
+            Stage.Builder stage =
+                    graph.addStagesBuilder()
+                            .setName("s" + index)
+                            .addOperatorNames("operator" + index)
+                            .setFixedTaskCount(taskCount);
+            stage.setOutputKind(index == stageCount - 1 ? OutputKind.OUTPUT_KIND_SINK : outputKind);
+            if (index == 0) {
+                stage.getSourceBuilder()
+                        .addAllTasks(
+                                Collections.nCopies(taskCount, SourceTask.getDefaultInstance()));
+            } else {
+                stage.addInputsBuilder().setStageIndex(index - 1).setKind(kind);
+            }
+        }
+        JobSubmitted.Builder submission =
+                JobSubmitted.newBuilder()
+                        .setGraph(graph)
+                        .setOptions(JobOptions.newBuilder().setPolicy(policy.getName()));
+        submission.getDefinitionBuilder().setJobId(JOB_ID);
+        deliverEvent(
+                new SchedulerEvent.RecordCommitted(
+                        MetadataRecord.newBuilder()
+                                .setJobId(JOB_ID)
+                                .setTimeMicros(nowMicros)
+                                .setJobSubmitted(submission)
+                                .build()));
+    }
+
+    /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */
+    Lease finishTask(long digest) {
+        Lease lease = Collections.min(leases, Comparator.comparingInt(Lease::getStageIndex));
+        leases.remove(lease);
+        PartitionInfo.Builder info =
+                PartitionInfo.newBuilder()
+                        .setKey(lease.task().getKey())
+                        .setDigest(digest)
+                        .setRawBytes(1000)
+                        .setStoredBytes(1000)
+                        .setComputeMicros(1000)
+                        .setObjectId(lease.task().getAttemptId());
+        WorkerEvent.Builder event =
+                WorkerEvent.newBuilder()
+                        .setTaskSucceeded(
+                                TaskSucceeded.newBuilder()
+                                        .setAttemptId(lease.task().getAttemptId())
+                                        .setPartition(info));
+        deliverEvent(
+                new SchedulerEvent.WorkerReported(
+                        lease.workerId(), WorkerReport.newBuilder().addEvents(event).build()));
+        return lease;
+    }
+
+    void finishStagesBefore(int stageIndex) {
+        while (leases.stream().anyMatch(lease -> lease.getStageIndex() < stageIndex)) {
+            finishTask(1);
+        }
+    }
+
+    JobReport createReport() {
+        return scheduler.createJobReport(JOB_ID, nowMicros).orElseThrow();
+    }
+
+    private void deliverEvent(SchedulerEvent firstEvent) {
+        Deque<SchedulerEvent> events = new ArrayDeque<>(List.of(firstEvent));
+        while (!events.isEmpty()) {
+            nowMicros += 100;
+            for (SchedulerEvent event; (event = events.poll()) != null; ) {
+                scheduler.handleEvent(nowMicros, event);
+            }
+            for (SchedulerCommand command : scheduler.schedule(nowMicros)) {
+                if (command
+                        instanceof SchedulerCommand.ProposeRecords(List<MetadataRecord> proposed)) {
+                    records.addAll(proposed);
+                    proposed.forEach(
+                            record -> events.add(new SchedulerEvent.RecordCommitted(record)));
+                } else if (command
+                        instanceof
+                        SchedulerCommand.SendMessage(long workerId, LeaderMessage message)) {
+                    leases.removeIf(
+                            lease ->
+                                    message.getCancelledAttemptIdsList()
+                                            .contains(lease.task().getAttemptId()));
+                    message.getTasksList().forEach(task -> leases.add(new Lease(workerId, task)));
+                    transfersByWorkerId
+                            .computeIfAbsent(workerId, _ -> new ArrayList<>())
+                            .addAll(message.getTransfersList());
+                }
+            }
+        }
+    }
+}
