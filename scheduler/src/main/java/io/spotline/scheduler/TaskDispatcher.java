@@ -21,6 +21,9 @@ final class TaskDispatcher {
 
     private static final int MAX_FULL_WORKER_SKIPS = 16;
 
+    /** Keeps a pass independent of the depth of a rebuild, whose lowest level comes first. */
+    private static final int MAX_BLOCKED_STAGES = 128;
+
     /** For each stage with a narrow input, the tasks whose input each worker held at the start. */
     private final Map<StageRun, Map<WorkerState, Deque<Partition>>> localTasksByStage =
             new HashMap<>();
@@ -68,6 +71,7 @@ final class TaskDispatcher {
         private @Nullable StageRun stage;
         private int nextRank;
         private int runnableCount;
+        private int blockedStageCount;
 
         JobCursor(JobRun job) {
             this.job = job;
@@ -82,12 +86,14 @@ final class TaskDispatcher {
 
         boolean leaseNextTask(boolean isContended) {
             for (StageRun current;
-                    (current = stage) != null;
+                    (current = stage) != null && blockedStageCount < MAX_BLOCKED_STAGES;
                     enterStage(job.runnableStages.higher(current))) {
                 if (runnableCount == 0) {
                     job.runnableStages.remove(current);
                     localTasksByStage.remove(current);
-                } else if (!current.isWideInputMissing()
+                    continue;
+                }
+                if (!current.isWideInputMissing()
                         && !CheckpointPolicy.isWaitingForCheckpoint(current)) {
                     // In a stage's last wave, a task that is queued on one worker would miss a slot
                     // that frees up earlier on another. But no slot frees up while another job
@@ -109,6 +115,7 @@ final class TaskDispatcher {
                         return true;
                     }
                 }
+                blockedStageCount++;
             }
             return false;
         }
