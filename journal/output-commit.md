@@ -27,6 +27,10 @@ the atomic step succeeds again.
   manifest with a conditional DELETE. Two gaps remain: the manifest is visible between those steps (readers refuse it, because
   they check every part), and on a server that ignores `If-Match` on DELETE, a second pause just before the DELETE could remove a
   later job's manifest. The same check withdraws the manifest if a user has deleted only some parts during the pause.
+- If the former leader died before withdrawing it, that manifest at first blocked the path, and failed a later job that was already
+  running. A manifest of which no part exists holds no data, so it now counts as absent. Refusing the stale PUT itself would need a
+  multipart manifest whose upload the next leader aborts. That was not built: it adds three requests to every commit, and depends on
+  `If-None-Match` at CompleteMultipartUpload, which has not been verified on other S3 servers.
 
 Cleanup has one entry point for success, failure and cancellation. It reads the manifest and keeps what that lists, so a caller
 that is wrong about the job's outcome cannot delete a published part.

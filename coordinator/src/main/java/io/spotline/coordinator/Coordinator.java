@@ -83,8 +83,13 @@ public final class Coordinator implements AutoCloseable {
      */
     public static int recoverGroup(String storeUri) throws IOException {
         try (ObjectStore store = ObjectStores.createDefault()) {
-            return new GroupRegistry(store, createLayout(storeUri)).recoverGroup();
+            return recoverGroup(storeUri, store);
         }
+    }
+
+    /** Like {@link #recoverGroup(String)}, with the caller's store client. */
+    public static int recoverGroup(String storeUri, ObjectStore store) throws IOException {
+        return new GroupRegistry(store, createLayout(storeUri)).recoverGroup();
     }
 
     private static StoreLayout createLayout(String storeUri) {

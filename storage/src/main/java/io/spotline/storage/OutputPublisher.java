@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,7 +29,7 @@ public final class OutputPublisher {
 
     /**
      * Returns whether {@code outputUri} holds data, in which case a submission must be refused. An
-     * empty directory and the attempts of unpublished jobs do not count.
+     * empty directory, the attempts of unpublished jobs and an orphaned manifest do not count.
      *
      * @throws StorageException if no output could be published there, as in an absent bucket
      */
@@ -45,7 +46,10 @@ public final class OutputPublisher {
         String attemptsPrefix = prefix + OutputLayout.S3_ATTEMPTS_DIRECTORY + "/";
         ListPage page = store.listPage(prefix, false, null);
         // The S3 console represents an empty directory as an object named like the prefix.
-        return page.objects().stream().anyMatch(object -> !object.uri().equals(prefix))
+        List<ObjectInfo> objects =
+                page.objects().stream().filter(object -> !object.uri().equals(prefix)).toList();
+        return objects.size() > 1
+                || (objects.size() == 1 && findOrphanedManifest(outputUri).isEmpty())
                 || page.directoryUris().stream().anyMatch(uri -> !uri.equals(attemptsPrefix))
                 || store.findObject(outputUri).filter(_ -> !outputUri.equals(prefix)).isPresent();
     }
@@ -80,14 +84,20 @@ public final class OutputPublisher {
         }
         store.abortUploads(attemptsUri);
         Set<String> unpublishedUris = new HashSet<>(listLengths(attemptsUri).keySet());
-        OutputManifest.findManifest(store, outputUri)
-                .filter(manifest -> manifest.jobId().equals(HexFormat.of().toHexDigits(jobId)))
-                .stream()
-                .flatMap(manifest -> manifest.files().stream())
-                .forEach(
-                        file ->
-                                unpublishedUris.remove(
-                                        StorageUris.joinUri(outputUri, file.object())));
+        Optional<OutputManifest> manifest =
+                OutputManifest.findManifest(store, outputUri)
+                        .filter(found -> found.jobId().equals(HexFormat.of().toHexDigits(jobId)));
+        if (manifest.isPresent()) {
+            if (unpublishedUris.isEmpty()) {
+                deleteOrphanedManifest(outputUri);
+            }
+            manifest.get()
+                    .files()
+                    .forEach(
+                            file ->
+                                    unpublishedUris.remove(
+                                            StorageUris.joinUri(outputUri, file.object())));
+        }
         store.deleteObjects(unpublishedUris);
     }
 
@@ -95,13 +105,26 @@ public final class OutputPublisher {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest manifest = OutputManifest.createManifest(commit, outputUri);
-        if (isPublished(outputUri, manifest)) {
-            return;
-        }
-        checkParts(commit, manifest, outputUri);
-        if (!store.putIfAbsent(manifestUri, manifest.encodeJson())
-                && !isPublished(outputUri, manifest)) {
-            throw new OutputConflictException(outputUri, manifestUri + " has another origin");
+        while (true) {
+            try {
+                if (isPublished(outputUri, manifest)) {
+                    return;
+                }
+                checkParts(commit, manifest, outputUri);
+                if (store.putIfAbsent(manifestUri, manifest.encodeJson())
+                        || isPublished(outputUri, manifest)) {
+                    break;
+                }
+                if (store.findObject(manifestUri).isPresent()
+                        && !isPublished(outputUri, manifest)) {
+                    throw new OutputConflictException(
+                            outputUri, manifestUri + " has another origin");
+                }
+            } catch (OutputConflictException e) {
+                if (!deleteOrphanedManifest(outputUri)) {
+                    throw e;
+                }
+            }
         }
         // While this process was paused before its PUT, another leader may have published the
         // output and a user deleted it. Then the manifest lists absent parts and is withdrawn.
@@ -114,6 +137,33 @@ public final class OutputPublisher {
             }
             throw e;
         }
+    }
+
+    /** Returns whether the output has no manifest afterwards. */
+    private boolean deleteOrphanedManifest(String outputUri) throws IOException {
+        Optional<ObjectInfo> orphan = findOrphanedManifest(outputUri);
+        if (orphan.isPresent()) {
+            store.deleteVersion(orphan.get());
+        }
+        return store.findObject(OutputLayout.getManifestUri(outputUri)).isEmpty();
+    }
+
+    /**
+     * Returns the manifest if it lists parts and none of them exists. A former leader writes one if
+     * it was paused before its PUT while the job completed and a user deleted the output.
+     */
+    private Optional<ObjectInfo> findOrphanedManifest(String outputUri) throws IOException {
+        Optional<ObjectInfo> version = store.findObject(OutputLayout.getManifestUri(outputUri));
+        List<OutputManifest.Entry> files =
+                OutputManifest.findManifest(store, outputUri)
+                        .map(OutputManifest::files)
+                        .orElse(List.of());
+        for (OutputManifest.Entry file : files) {
+            if (store.findObject(StorageUris.joinUri(outputUri, file.object())).isPresent()) {
+                return Optional.empty();
+            }
+        }
+        return files.isEmpty() ? Optional.empty() : version;
     }
 
     private Path publishDirectory(OutputCommit commit, Path outputDirectory) throws IOException {

@@ -116,6 +116,20 @@ class ClusterLifecycleIT {
                 .hasSize(2);
     }
 
+    @Test
+    void chaosRecoversTheGroupAfterOverlappingLeaderKills() throws Exception {
+        launcher.checkCommand("cluster", "up", "--workers=0");
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                "time_s,event,target,value\n0,kill_leader,,10\n1,kill_leader,,10\n2,kill_leader,,10\n20,kill_leader,,1\n");
+
+        Launcher.Result result =
+                launcher.checkCommand("chaos", "--trace=trace.csv", "--time-scale=100000");
+
+        assertThat(result.errors()).containsOnlyOnce("coordinator recover");
+        launcher.checkCommand("jobs");
+    }
+
     @ParameterizedTest(name = "SIGKILL={0}")
     @ValueSource(booleans = {false, true})
     void temporaryClusterEndsWithItsLauncher(boolean isForced) throws Exception {

@@ -14,6 +14,7 @@ import io.spotline.testbed.store.FaultRule.Action;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -204,6 +205,29 @@ class RecoveryIT {
                 .isEqualTo(before.getStages(0).getComputeSeconds());
         // Both workers were up throughout, and are billed during the election too.
         assertThat(report.getBilledWorkerSeconds() / report.getWallSeconds()).isBetween(1.9, 2.1);
+    }
+
+    @Test
+    void keepsWorkersPartitionsAfterRecoveryOfAllCoordinators() throws Exception {
+        cluster.holdStage(2);
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.awaitStageStart(2);
+        // The acknowledgement puts all earlier records in the decision log.
+        cluster.client.setStatistics(cluster.client.getStatistics());
+        List<Long> attemptCounts = List.of(cluster.countAttempts(0), cluster.countAttempts(1));
+
+        cluster.processes.revokeProcesses(
+                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
+        cluster.processes.recoverGroup();
+        for (int index = 0; index < 3; index++) {
+            cluster.processes.startCoordinator(index);
+        }
+        cluster.awaitReport(jobId, "a new leader runs it", job -> job.getLeaderChangeCount() > 0);
+        cluster.releaseStage(2);
+
+        cluster.awaitCorrectOutput(jobId);
+        assertThat(List.of(cluster.countAttempts(0), cluster.countAttempts(1)))
+                .isEqualTo(attemptCounts);
     }
 
     @Test

@@ -69,6 +69,9 @@ public final class LocalChaosTarget implements ChaosTarget {
         }
         boolean isGroupLocal = localIndexes.size() == cluster.getCoordinatorAddresses().size();
         if (isGroupLocal) {
+            if (!hasQuorum()) {
+                return OptionalInt.empty();
+            }
             awaitReplacements();
         }
         int leaderIndex = cluster.findLeaderIndex(client);
@@ -79,7 +82,33 @@ public final class LocalChaosTarget implements ChaosTarget {
             Thread.sleep(LEADER_QUERY_WINDOW);
         }
         cluster.revokeProcesses(List.of(LocalCluster.getCoordinatorName(leaderIndex)));
+        if (isGroupLocal && !hasQuorum()) {
+            recoverGroup();
+        }
         return OptionalInt.of(leaderIndex);
+    }
+
+    private boolean hasQuorum() throws IOException {
+        return 2 * countRunningCoordinators() > cluster.getCoordinatorAddresses().size();
+    }
+
+    private int countRunningCoordinators() throws IOException {
+        int runningCount = 0;
+        for (int index : cluster.getLocalCoordinatorIndexes()) {
+            String name = LocalCluster.getCoordinatorName(index);
+            runningCount += cluster.getProcesses().findProcess(name).isPresent() ? 1 : 0;
+        }
+        return runningCount;
+    }
+
+    /** Takes the operator's part. The new group forms once a quorum has been started. */
+    private void recoverGroup() throws IOException {
+        int groupEpoch = cluster.recoverGroup();
+        // The new group reuses the initial member ids.
+        killedMemberId = "";
+        System.err.println(
+                "most coordinators have lost their disks; ran 'spotline coordinator recover' for group epoch "
+                        + groupEpoch);
     }
 
     @Override
@@ -92,11 +121,7 @@ public final class LocalChaosTarget implements ChaosTarget {
      * scale, so kills that a trace puts an hour apart could otherwise destroy a quorum's disks.
      */
     private void awaitReplacements() throws IOException, InterruptedException {
-        int runningCount = 0;
-        for (int index : cluster.getLocalCoordinatorIndexes()) {
-            String name = LocalCluster.getCoordinatorName(index);
-            runningCount += cluster.getProcesses().findProcess(name).isPresent() ? 1 : 0;
-        }
+        int runningCount = countRunningCoordinators();
         Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
         while (true) {
             ClusterStatus status = client.getClusterStatus();

@@ -3,11 +3,14 @@ package io.spotline.cli.cluster;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
+import io.spotline.coordinator.Coordinator;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
@@ -280,6 +283,13 @@ public final class LocalCluster implements AutoCloseable {
         ClusterDescriptor.LocalStore store = descriptor.localStore();
         S3Config config = S3Config.createDefault();
         return store == null ? config : config.withEndpoint(store.getEndpoint(), store.accessKey());
+    }
+
+    /** Does what {@code spotline coordinator recover} does, and returns the new group epoch. */
+    public int recoverGroup() throws IOException {
+        try (ObjectStore store = ObjectStores.createStore(getS3Config())) {
+            return Coordinator.recoverGroup(descriptor.storeUri(), store);
+        }
     }
 
     /** Returns the position of the leader in {@link #getCoordinatorAddresses}. */

@@ -28,6 +28,7 @@ import io.spotline.storage.OutputReader;
 import io.spotline.testbed.chaos.ChaosDriver;
 import io.spotline.testbed.chaos.ReplayConfig;
 import io.spotline.testbed.trace.Trace;
+import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
 import java.io.IOException;
@@ -120,7 +121,7 @@ final class DemoRun {
                                 .build());
         ClusterConfig config = createClusterConfig();
         try (LocalCluster cluster = options.clusterOptions.createCluster(config);
-                ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
+                ApiClient client = cluster.createClient(computeRetryTimeout())) {
             Map<String, Digest> expectedDigests = input.prepareFiles(cluster.getDirectory());
             System.err.printf(
                     "starting a store, 3 coordinators and %d workers; time scale %.0f%n",
@@ -161,6 +162,17 @@ final class DemoRun {
             extraFields.addProperty("failed_fault_count", driver.getFailedStepCount());
             return report;
         }
+    }
+
+    /** After overlapping leader kills, no leader exists until the trace starts a replacement. */
+    private Duration computeRetryTimeout() {
+        double maxDelaySeconds =
+                trace.events().stream()
+                        .filter(event -> event.kind() == TraceEvent.Kind.KILL_LEADER)
+                        .mapToDouble(TraceEvent::value)
+                        .max()
+                        .orElse(0);
+        return RETRY_TIMEOUT.plus(scaleTime(Duration.ofSeconds((long) Math.ceil(maxDelaySeconds))));
     }
 
     private Path downloadOutput(LocalCluster cluster) throws IOException {

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.storage.DirectoryUploader;
 import io.spotline.storage.Globs;
@@ -338,6 +339,30 @@ abstract class ObjectStoreContract {
                 assertOutput(outputUri, eventCount == 1 ? 1 : 2);
             }
         }
+    }
+
+    /** A former leader's PUT arrives after a user has deleted the output, and that leader dies. */
+    @Test
+    void orphanedManifestBlocksNoLaterJob() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a stale rename finds no source directory");
+        var publisher = new OutputPublisher(store);
+        String outputUri = base + "out";
+        String manifestUri = OutputLayout.getManifestUri(outputUri);
+        finishJob(store, writeAttempts(store, outputUri, 1));
+        byte[] staleManifest = store.readBytes(manifestUri);
+        store.deleteObject(Globs.expandGlob(store, outputUri + "/counts").getFirst().uri());
+        assertThat(publisher.isOutputPresent(outputUri)).as("partly deleted").isTrue();
+        store.deletePrefix(outputUri);
+
+        store.putBytes(manifestUri, staleManifest);
+        assertThat(publisher.isOutputPresent(outputUri)).isFalse();
+        publisher.deleteUnpublishedAttempts(outputUri, 1);
+        assertThat(store.listObjects(base)).isEmpty();
+
+        OutputCommit laterCommit = writeAttempts(store, outputUri, 2);
+        store.putBytes(manifestUri, staleManifest);
+        finishJob(store, laterCommit);
+        assertOutput(outputUri, 2);
     }
 
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
