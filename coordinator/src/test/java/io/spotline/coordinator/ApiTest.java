@@ -17,6 +17,7 @@ import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.storage.StorageUris;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The REST API and the life of a job, on a group of one. */
 class ApiTest {
@@ -253,14 +256,72 @@ class ApiTest {
     }
 
     @Test
-    void refusesOversizedBodyBeforeItIsSent() throws Exception {
+    void startsJobsThatTogetherExceedTheMessageLimit() throws Exception {
+        int paddingBytes = SizeLimits.MAX_REQUEST_BYTES - 4096;
+        int jobCount = MessageCodec.MAX_MESSAGE_BYTES / paddingBytes + 1;
+        for (int index = 0; index < jobCount; index++) {
+            group.submitJob(
+                    group.createRequest("output-" + index)
+                            .putArguments("padding", "x".repeat(paddingBytes)));
+        }
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2 * jobCount);
+            for (String jobId : group.listJobIds()) {
+                assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+            }
+        }
+    }
+
+    @Test
+    void refusesPlansBeyondTheLimits() throws Exception {
+        SubmitRequest valid = group.createRequest("output").build();
+        Path input = Files.createDirectory(directory.resolve("input"));
+        for (int index = 0; index < 100; index++) {
+            Files.writeString(input.resolve(index + "n".repeat(240)), "line");
+        }
+        Source source = Source.newBuilder().setGlob(StorageUris.formatFileUri(input)).build();
+        Path shortNames = Files.createDirectory(directory.resolve("short"));
+        for (int index = 0; index < 100; index++) {
+            Files.writeString(shortNames.resolve("" + index), "line");
+        }
+        Source shortSource =
+                Source.newBuilder().setGlob(StorageUris.formatFileUri(shortNames)).build();
+
+        assertError(
+                group.postJob(repeatSink(valid, Source.getDefaultInstance(), 20_001)),
+                "limit_exceeded",
+                "the stage count is 20001");
+        assertError(
+                group.postJob(repeatSink(valid, shortSource, 2501)),
+                "limit_exceeded",
+                "the input file count is 250100");
+        assertError(
+                group.postJob(repeatSink(valid, source, 2400)), "limit_exceeded", "the plan size");
+        assertThat(group.listJobIds()).isEmpty();
+    }
+
+    private static SubmitRequest.Builder repeatSink(
+            SubmitRequest request, Source source, int stageCount) {
+        SubmitRequest.Builder repeated = request.toBuilder().clearGraph();
+        for (int index = 0; index < stageCount; index++) {
+            repeated.getGraphBuilder()
+                    .addStages(
+                            request.getGraph().getStages(0).toBuilder()
+                                    .setSource(source)
+                                    .setOutputName("rows" + index));
+        }
+        return repeated;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POST /v1/jobs, 16777217", "PUT /v1/jars/0, 536870913"})
+    void refusesOversizedBodyBeforeItIsSent(String route, long bodyBytes) throws Exception {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {
             String head =
-                    "POST /v1/jobs HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                            .formatted(
-                                    group.credentials.getApiToken(),
-                                    SizeLimits.MAX_REQUEST_BYTES + 1);
+                    "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(route, group.credentials.getApiToken(), bodyBytes);
             socket.setSoTimeout(60_000);
             socket.getOutputStream().write(head.getBytes(UTF_8));
             assertThat(

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.transport.Transport;
+import io.spotline.worker.concurrent.LoopWatchdog;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
@@ -34,6 +35,7 @@ public final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final double DEFAULT_DISK_SHARE = 0.8;
     private static final int SLOTS_PER_SERVER_THREAD = 4;
+    private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
 
     private final long startNanos = System.nanoTime();
     private final WorkerConfig config;
@@ -88,11 +90,15 @@ public final class Worker implements AutoCloseable {
 
     /** Returns once the partition server listens. The worker finds the leader in the background. */
     public static Worker start(WorkerConfig config) throws IOException {
+        return start(config, LOOP_TIMEOUT);
+    }
+
+    static Worker start(WorkerConfig config, Duration loopTimeout) throws IOException {
         long workerId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         Worker worker =
                 new Worker(config, workerId, new DataDirectory(config.dataDirectory(), workerId));
         try {
-            worker.startServices();
+            worker.startServices(loopTimeout);
         } catch (IOException | RuntimeException e) {
             worker.close();
             throw e;
@@ -100,11 +106,13 @@ public final class Worker implements AutoCloseable {
         return worker;
     }
 
-    private void startServices() throws IOException {
+    private void startServices(Duration loopTimeout) throws IOException {
         port =
                 server.bindPort(
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
         loop.postAction(session::findLeader);
+        LoopWatchdog.watchLoop(
+                loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
         loop.runBlocking(directory::deleteAbandonedDirectories);
         if (config.cloudProvider() != null) {
             NoticePoller poller =
@@ -122,6 +130,10 @@ public final class Worker implements AutoCloseable {
 
     public long getWorkerId() {
         return workerId;
+    }
+
+    WorkerLoop getLoop() {
+        return loop;
     }
 
     /** Reports a revocation notice of the configured duration. Returns at once; idempotent. */

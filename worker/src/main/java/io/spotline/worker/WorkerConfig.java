@@ -138,7 +138,9 @@ public record WorkerConfig(
             return this;
         }
 
-        /** Sets the limit for partition files. The default, 0, is 80% of the free space. */
+        /**
+         * Sets the limit for partition and spill files. The default, 0, is 80% of the free space.
+         */
         public Builder setDiskBudgetBytes(long diskBudgetBytes) {
             this.diskBudgetBytes = diskBudgetBytes;
             return this;

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class LeaderSessionTest extends TestCluster {
@@ -121,6 +122,21 @@ class LeaderSessionTest extends TestCluster {
         session.sendMessage(LeaderMessage.newBuilder().setReleased(true));
         assertThat(node.worker().awaitTermination()).isTrue();
         assertThat(node.dataDirectory()).isEmptyDirectory();
+    }
+
+    @Test
+    void stopsWhenItsLoopIsBlocked() throws Exception {
+        Worker worker =
+                startWorker(
+                        configureWorker(leader.getAddress()).buildConfig(), Duration.ofSeconds(5));
+        Session session = leader.acceptRegistration(1);
+        Semaphore unblockSignal = new Semaphore(0);
+
+        worker.getLoop().postAction(unblockSignal::acquireUninterruptibly);
+
+        assertThat(session.isClosed().get()).isTrue();
+        unblockSignal.release();
+        assertThat(worker.awaitTermination()).isFalse();
     }
 
     @Test

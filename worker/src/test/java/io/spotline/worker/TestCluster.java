@@ -161,6 +161,11 @@ abstract class TestCluster {
         return workers.getLast();
     }
 
+    Worker startWorker(WorkerConfig config, Duration loopTimeout) throws IOException {
+        workers.add(Worker.start(config, loopTimeout));
+        return workers.getLast();
+    }
+
     Node startNode() throws Exception {
         return startNode(UnaryOperator.identity());
     }

@@ -77,7 +77,8 @@ final class WorkerCommand implements Callable<Integer> {
             names = "--disk-budget",
             paramLabel = "SIZE",
             converter = Converters.ByteSize.class,
-            description = "The limit for partition files. Default: 80%% of the free space.")
+            description =
+                    "The limit for partition and spill files. Default: 80%% of the free space.")
     private @Nullable Long diskBudgetBytes;
 
     @Option(

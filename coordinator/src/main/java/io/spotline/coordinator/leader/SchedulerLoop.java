@@ -2,12 +2,14 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.ControlConnection;
+import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
@@ -97,13 +99,27 @@ final class SchedulerLoop {
             case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
                 ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
                 if (connection != null) {
-                    connection.sendMessage(addResolvedPosition(workerId, message));
+                    sendMessage(connection, addResolvedPosition(workerId, message));
                 }
             }
             case SchedulerCommand.ProposeRecords(var records) -> appender.proposeRecords(records);
             case SchedulerCommand.LogMessage(long jobId, String message) ->
                     appender.proposeLogMessage(jobId, message);
         }
+    }
+
+    /** One job start fits in a message, but those of all jobs together may not. */
+    private static void sendMessage(
+            ControlConnection<LeaderMessage> connection, LeaderMessage message) {
+        if (message.getStartedJobsCount() == 0
+                || message.getSerializedSize() <= MessageCodec.MAX_MESSAGE_BYTES) {
+            connection.sendMessage(message);
+            return;
+        }
+        for (JobStart start : message.getStartedJobsList()) {
+            connection.sendMessage(LeaderMessage.newBuilder().addStartedJobs(start).build());
+        }
+        connection.sendMessage(message.toBuilder().clearStartedJobs().build());
     }
 
     /** Tells a worker from which records its next work derives, if that has changed. */

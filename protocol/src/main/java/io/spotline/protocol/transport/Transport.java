@@ -117,6 +117,9 @@ public final class Transport implements AutoCloseable {
     /** Closes every channel and stops the threads. Must not be called from an event loop. */
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        // A thread that is blocked must not keep its process from exiting.
+        eventLoops
+                .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+                .awaitUninterruptibly(10, TimeUnit.SECONDS);
     }
 }

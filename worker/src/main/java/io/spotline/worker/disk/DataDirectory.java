@@ -97,6 +97,17 @@ public final class DataDirectory implements AutoCloseable {
         deleteTree(directory);
     }
 
+    /** Returns the size of a file or a directory tree, without what is absent or being deleted. */
+    public static long measureTree(Path path) {
+        if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
+            return Files.isSymbolicLink(path) ? 0 : path.toFile().length();
+        }
+        return Stream.ofNullable(path.toFile().listFiles())
+                .flatMap(Stream::of)
+                .mapToLong(child -> measureTree(child.toPath()))
+                .sum();
+    }
+
     /** Deletes a file or a directory tree, if it exists, without following links. Logs failures. */
     public static void deleteTree(Path path) {
         try (Stream<Path> entries = Files.walk(path)) {

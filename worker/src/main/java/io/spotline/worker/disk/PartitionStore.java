@@ -40,6 +40,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Map<PartitionId, Long> lastFileBytesByStage = new ConcurrentHashMap<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private final FileRecycler recycler;
+    private volatile long temporaryBytes;
 
     public PartitionStore(
             WorkerLoop loop, EventSink events, DataDirectory directory, long budgetBytes) {
@@ -47,7 +48,9 @@ public final class PartitionStore implements AutoCloseable {
         this.events = events;
         this.directory = directory;
         this.budgetBytes = budgetBytes;
-        recycler = new FileRecycler(loop, directory, () -> budgetBytes - usedBytes.get());
+        recycler =
+                new FileRecycler(
+                        loop, directory, () -> budgetBytes - usedBytes.get() - temporaryBytes);
     }
 
     public Path allocateFile(PartitionId id) {
@@ -64,6 +67,15 @@ public final class PartitionStore implements AutoCloseable {
 
     public long getBudgetBytes() {
         return budgetBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Sets the size of the spill files and unfinished files, to which recycled files give way. */
+    public void setTemporaryBytes(long temporaryBytes) {
+        this.temporaryBytes = temporaryBytes;
     }
 
     public List<PartitionInfo> listPartitions() {

@@ -182,6 +182,10 @@ final class FetchBuffer {
         return mappingArena;
     }
 
+    synchronized long getSpillBytes() {
+        return spillBytes;
+    }
+
     /** Returns whether {@link #releaseBuffer} can block. */
     synchronized boolean usesFiles() {
         return spillChannel != null || mappingArena != null;

@@ -110,6 +110,13 @@ public final class InputFetch {
         return segments;
     }
 
+    /**
+     * Returns one attempt's share of the spill file. A shared fetch also has the job's reference.
+     */
+    public long getSpillBytesPerAttempt() {
+        return buffer.getSpillBytes() / Math.max(1, referenceCount - 1);
+    }
+
     public InputFetch retainFetch() {
         referenceCount++;
         return this;

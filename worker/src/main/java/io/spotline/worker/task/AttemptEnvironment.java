@@ -24,7 +24,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final SourceInput source;
     private final Path outputFile;
     private final Cancellation cancellation;
-    private @Nullable Path scratchDirectory;
+    private volatile @Nullable Path scratchDirectory;
 
     AttemptEnvironment(
             TaskServices services,
@@ -53,6 +53,11 @@ final class AttemptEnvironment implements TaskEnvironment {
                 DataDirectory.deleteTree(scratchDirectory);
             }
         }
+    }
+
+    long measureScratchDirectory() {
+        Path directory = scratchDirectory;
+        return directory == null ? 0 : DataDirectory.measureTree(directory);
     }
 
     private void throwSourceFailure() throws IOException {

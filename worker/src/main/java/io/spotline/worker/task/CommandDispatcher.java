@@ -12,6 +12,7 @@ import io.spotline.protocol.message.Transfer;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.LocationTable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class CommandDispatcher {
 
     private final TaskServices services;
     private final FetchContext context;
+    private final DiskMonitor diskMonitor;
     private final Map<Long, WorkerJob> jobsById = new LinkedHashMap<>();
     private final Map<Long, TaskAttempt> attemptsById = new LinkedHashMap<>();
     private final Map<Long, PartitionTransfer> transfersById = new HashMap<>();
@@ -32,6 +34,16 @@ public final class CommandDispatcher {
     public CommandDispatcher(TaskServices services) {
         this.services = services;
         context = services.fetchContext();
+        diskMonitor = new DiskMonitor(context.loop(), context.partitions(), this::listFileWriters);
+    }
+
+    /** The least work is lost first, and a reader that waits for a rebuild never displaces it. */
+    private List<DiskMonitor.FileWriter> listFileWriters() {
+        List<DiskMonitor.FileWriter> writers = new ArrayList<>(transfersById.values());
+        List<TaskAttempt> newestFirst = List.copyOf(attemptsById.values()).reversed();
+        newestFirst.stream().filter(TaskAttempt::isFetching).forEach(writers::add);
+        newestFirst.stream().filter(attempt -> !attempt.isFetching()).forEach(writers::add);
+        return writers;
     }
 
     public boolean hasJobs() {
@@ -66,6 +78,7 @@ public final class CommandDispatcher {
                                 .toList());
         message.getTasksList().forEach(this::startTask);
         message.getTransfersList().forEach(this::startTransfer);
+        diskMonitor.startChecks();
         for (StageKey stage : message.getReleasedInputsList()) {
             WorkerJob job = jobsById.get(stage.getJobId());
             if (job != null) {

@@ -20,6 +20,7 @@ import io.spotline.worker.disk.StoredPartition;
 import io.spotline.worker.shuffle.PeerDownloader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One COPY, RESTORE or UPLOAD. The bytes move on a pool thread, and the loop records the result.
  */
-final class PartitionTransfer {
+final class PartitionTransfer implements DiskMonitor.FileWriter {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionTransfer.class);
 
     private final TaskServices services;
@@ -35,7 +36,9 @@ final class PartitionTransfer {
     private final WorkerJob job;
     private final Transfer transfer;
     private final PartitionId id;
+    private final Path downloadFile;
     private final Cancellation cancellation = new Cancellation();
+    private boolean isFinished;
 
     /** {@code newFile} is a verified download that is not yet in the inventory. */
     private record Result(TransferOutcome outcome, PartitionInfo info, @Nullable Path newFile) {}
@@ -46,6 +49,7 @@ final class PartitionTransfer {
         this.transfer = transfer;
         partitions = services.fetchContext().partitions();
         id = PartitionId.fromKey(transfer.getKey());
+        downloadFile = partitions.allocateFile(id);
     }
 
     WorkerJob getJob() {
@@ -62,6 +66,7 @@ final class PartitionTransfer {
                 .runBlocking(
                         () -> cancellation.runInterruptibly(() -> runTransfer(existing)),
                         result -> {
+                            isFinished = true;
                             finishListener.run();
                             finishTransfer(result);
                         });
@@ -69,6 +74,22 @@ final class PartitionTransfer {
 
     void cancelTransfer() {
         cancellation.interruptThreads();
+    }
+
+    @Override
+    public LongSupplier createSizeProbe() {
+        return downloadFile.toFile()::length;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return isFinished;
+    }
+
+    @Override
+    public void abortWriting(IOException cause) {
+        LOG.info("{} of partition {} is aborted: {}", transfer.getKind(), id, cause.getMessage());
+        cancelTransfer();
     }
 
     private Result runTransfer(@Nullable StoredPartition existing) {
@@ -119,7 +140,7 @@ final class PartitionTransfer {
     }
 
     private Result downloadPartition() throws IOException {
-        Path file = partitions.allocateFile(id);
+        Path file = downloadFile;
         boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
         try {
             long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);

@@ -26,12 +26,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One attempt of a task, from its lease to its result. Confined to the worker loop. */
-final class TaskAttempt {
+final class TaskAttempt implements DiskMonitor.FileWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TaskAttempt.class);
     private static final int MAX_PREFETCH_THREAD_COUNT = 8;
     // A slot's share of the fetch budget is divided among this many leased source tasks.
@@ -61,6 +62,8 @@ final class TaskAttempt {
     private Phase phase = Phase.FETCHING;
     private @Nullable LoadedJob loadedJob;
     private SlotPool.@Nullable Ticket ticket;
+    private @Nullable AttemptEnvironment computeEnvironment;
+    private @Nullable IOException abortCause;
     private int pendingFetchCount;
     private int prefetchThreadCount;
     private boolean areInputsFetched;
@@ -169,6 +172,7 @@ final class TaskAttempt {
                             source,
                             outputFile,
                             cancellation);
+            computeEnvironment = environment;
             ticket =
                     services.slots()
                             .submitTask(
@@ -287,10 +291,41 @@ final class TaskAttempt {
         }
     }
 
+    boolean isFetching() {
+        return phase == Phase.FETCHING;
+    }
+
+    @Override
+    public LongSupplier createSizeProbe() {
+        long spillBytes = fetches.stream().mapToLong(InputFetch::getSpillBytesPerAttempt).sum();
+        AttemptEnvironment environment = computeEnvironment;
+        return environment == null
+                ? () -> spillBytes
+                : () ->
+                        spillBytes
+                                + outputFile.toFile().length()
+                                + environment.measureScratchDirectory();
+    }
+
+    @Override
+    public boolean isFinished() {
+        return phase == Phase.FINISHED;
+    }
+
+    @Override
+    public void abortWriting(IOException cause) {
+        if (!cancellation.isCancelled()) {
+            abortCause = cause;
+            cancelAttempt();
+        }
+    }
+
     private void failAsCancelled() {
         failAttempt(
-                TaskFailures.createFailure(
-                        FailureKind.FAILURE_KIND_CANCELLED, "the attempt was cancelled"));
+                abortCause != null
+                        ? TaskFailures.classifyException(abortCause)
+                        : TaskFailures.createFailure(
+                                FailureKind.FAILURE_KIND_CANCELLED, "the attempt was cancelled"));
     }
 
     private void failAttempt(TaskFailedException failure) {
