@@ -16,4 +16,13 @@ public final class CommandException extends IOException {
     public ExitCode getExitCode() {
         return exitCode;
     }
+
+    /** Refuses what the coordinators would refuse, without sending it. */
+    public static void checkLimit(String quantity, long value, long limit) throws CommandException {
+        if (value > limit) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "%s is %d, which exceeds the limit of %d".formatted(quantity, value, limit));
+        }
+    }
 }

@@ -4,12 +4,15 @@ import static io.spotline.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import io.spotline.cli.cluster.Installation;
+import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.examples.WordCount;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.Addresses;
@@ -18,6 +21,7 @@ import io.spotline.system.jobs.ParseNumbersJob;
 import io.spotline.system.jobs.SleepingJob;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -138,6 +142,29 @@ class CommandsIT {
     }
 
     @Test
+    void refusesOversizedJarAndRequest() throws Exception {
+        try (var jar = new RandomAccessFile(directory.resolve("large.jar").toFile(), "rw")) {
+            jar.setLength(SizeLimits.MAX_JAR_BYTES + 1);
+        }
+
+        assertThat(
+                        launcher.runCommand("submit", "large.jar", "a.Job", "--output=output")
+                                .expectExitCode(3)
+                                .errors())
+                .contains("large.jar", "exceeds the limit of 536870912")
+                .hasLineCount(1);
+        assertThatThrownBy(
+                        () ->
+                                cluster.client.submitJob(
+                                        SubmitRequest.newBuilder()
+                                                .putArguments(
+                                                        "padding",
+                                                        "x".repeat(SizeLimits.MAX_REQUEST_BYTES))
+                                                .build()))
+                .hasMessageContaining("exceeds the limit of 16777216");
+    }
+
+    @Test
     void refusesUnknownJob() throws Exception {
         assertThat(launcher.runCommand("status", "0123456789abcdef").expectExitCode(3).errors())
                 .contains("0123456789abcdef");
@@ -219,6 +246,25 @@ class CommandsIT {
     }
 
     @Test
+    void raftPortServesNoClientWithoutCertificate() throws Exception {
+        SSLContext anonymousContext = SSLContext.getInstance("TLS");
+        anonymousContext.init(
+                null,
+                new TrustManager[] {cluster.processes.loadCredentials().createTrustManager()},
+                null);
+
+        for (CoordinatorAddress address : cluster.processes.getCoordinatorAddresses()) {
+            assertThatIOException()
+                    .isThrownBy(
+                            () ->
+                                    readOverTls(
+                                            address.getRaftEndpoint(),
+                                            anonymousContext,
+                                            Conditions.TIMEOUT));
+        }
+    }
+
+    @Test
     void clientNeedsThisClustersCredentials() throws Exception {
         launcher.checkCommand("credentials", "create", "foreign");
         String coordinators = "--coordinators=" + cluster.processes.formatCoordinatorAddresses();
@@ -230,14 +276,33 @@ class CommandsIT {
 
     @Test
     void secretsStayOutOfArgumentsAndLogs() throws Exception {
+        Result job =
+                submitWordCount("--output=s3://spotline/secrets-test", "--wait", "--json")
+                        .expectExitCode(0);
+        Path keyFile = cluster.processes.loadCredentials().getDirectory().resolve("node-key.pem");
         String[] secrets = {
+            Files.readAllLines(keyFile).get(1),
             cluster.processes.loadCredentials().getApiToken(),
             cluster.processes.getS3Config().accessKey().secret()
         };
+        String jobId = job.parseJson().get("job_id").getAsString();
+        for (Result result :
+                List.of(
+                        job,
+                        launcher.checkCommand("logs", jobId),
+                        launcher.checkCommand("cluster", "status", "--json"))) {
+            assertThat(result.output() + result.errors()).doesNotContain(secrets);
+        }
         var table = cluster.processes.getProcesses();
         assertThat(table.listRunningNames()).hasSize(6);
         for (String name : table.listRunningNames()) {
-            assertThat(table.findProcess(name).orElseThrow().info().commandLine().orElseThrow())
+            // ProcessHandle truncates long command lines.
+            assertThat(
+                            Files.readString(
+                                    Path.of(
+                                            "/proc/"
+                                                    + table.findProcess(name).orElseThrow().pid()
+                                                    + "/cmdline")))
                     .doesNotContain(secrets);
         }
         for (Path log : TestFiles.listFiles(table.getLogDirectory())) {

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
+import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.ClusterStatus;
@@ -15,6 +16,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,7 +121,11 @@ public final class ApiClient implements AutoCloseable {
     private String sendMessage(String method, String path, Message message)
             throws IOException, InterruptedException {
         String json = JsonFormat.printer().preservingProtoFieldNames().print(message);
-        return connection.sendRequest(method, path, BodyPublishers.ofString(json));
+        BodyPublisher body = BodyPublishers.ofString(json);
+        // The server's refusal can be lost when it closes the connection during the upload.
+        CommandException.checkLimit(
+                "the request's size in bytes", body.contentLength(), SizeLimits.MAX_REQUEST_BYTES);
+        return connection.sendRequest(method, path, body);
     }
 
     private <B extends Message.Builder> B getMessage(String path, B builder)

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
+import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
@@ -33,6 +34,10 @@ public record JobSubmission(Path jar, SubmitRequest request) {
             String output,
             JobOptions options)
             throws IOException {
+        CommandException.checkLimit(
+                "the size of " + jar + " in bytes",
+                jar.toFile().length(),
+                SizeLimits.MAX_JAR_BYTES);
         Path workingDirectory = Path.of("").toAbsolutePath();
         StageGraph.Builder graph;
         try (LoadedJob job = JobLoader.loadJob(jar, className, arguments)) {

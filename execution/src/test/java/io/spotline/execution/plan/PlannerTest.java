@@ -110,6 +110,22 @@ class PlannerTest {
     }
 
     @Test
+    void refusesTooManyOperators() {
+        Job job =
+                pipeline -> {
+                    Dataset<Long> numbers = pipeline.range(1);
+                    for (int count = 0; count < 1_000_000; count++) {
+                        numbers = numbers.filter(_ -> true);
+                    }
+                    numbers.writeTsv("numbers");
+                };
+
+        assertThatThrownBy(() -> JobLoader.loadJob(job, Map.of()))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining("1000000");
+    }
+
+    @Test
     void refusesInvalidDefinitions() {
         assertRefusal(pipeline -> pipeline.range(1), "has no output");
         assertRefusal(pipeline -> pipeline.getArgument("input"), "requires the argument \"input\"");
