@@ -10,3 +10,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | Tasks could fill the disk despite `--disk-budget` (found by review). | Only finished partition files counted. | The worker measures spill files and unfinished files, and aborts the writers with the least work until the rest fits. | `DiskFaultTest` |
 | A worker whose event loop was blocked kept its tasks forever (found by review). | Heartbeats come from another thread. | A watchdog on that thread stops the worker. | `LeaderSessionTest.stopsWhenItsLoopIsBlocked` |
 | Five unfinished jobs with 15 MiB of arguments each kept every new worker from registering (found by review). | All job starts went into one control message, which exceeded its limit. | Large job starts get a message each. | `ApiTest.startsJobsThatTogetherExceedTheMessageLimit` |
+| The store grew without bound (found by review). | Decision log entries and jars were never deleted. | The leader empties old entries, and deletes old generations of jars. | `MetadataStateTest.emptiesOldEntries*`, `deletesOnlyJars*` |

@@ -15,7 +15,8 @@ and strictly ordered.
 | The leader epoch | One more than the highest in the state and the log, and written to the log before the scheduler starts. | Bits of the recovery count and the term: an outdated quorum repeats a term. |
 | Order of batches | One in flight, submitted to the local server only, stamped with its term. | Pipelining: a refused batch could be overtaken. `RaftClient`: it retries at the next leader. |
 | Large records | Commands are split into entries of 1 MiB. | A higher entry limit: it needs a write buffer as large, and still is a limit. |
-| Old entries | Kept. | Deletion: a paused leader could claim a deleted number and acknowledge. |
+| Old entries | Overwritten with empty objects, 4,096 entries later. | Deletion: a paused leader could claim a deleted number and acknowledge. Checking a floor after each append would add a request to every submission and commit. |
+| Old jars | Stored per generation of the record sequence, and deleted by generation. | Deleting unused jars by hash: a paused leader's deletion could follow a new upload of the same jar. |
 | Job logs | Replicated lines that travel with the next batch. | A commit per line: a stage boundary would queue behind it. |
 
 The price of the epoch rule is that a new leader cannot schedule while the store is unreachable. Jobs are stalled then in any case.

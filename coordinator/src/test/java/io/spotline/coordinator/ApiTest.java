@@ -9,6 +9,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ApiError;
@@ -32,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,8 +64,24 @@ class ApiTest {
 
     @Test
     void requiresTokenOnAllRoutesButHealth() throws Exception {
-        for (String path :
-                List.of("/v1/jobs", "/v1/cluster", "/metrics", "/v1/openapi.json", "/absent")) {
+        JsonObject paths =
+                JsonParser.parseString(group.callLeader("GET", "/v1/openapi.json").body())
+                        .getAsJsonObject()
+                        .getAsJsonObject("paths");
+        assertThat(paths.keySet()).contains("/v1/jobs", "/metrics");
+        for (String template : paths.keySet()) {
+            for (String method : paths.getAsJsonObject(template).keySet()) {
+                if (template.startsWith("/v1/") || template.equals("/metrics")) {
+                    String path = template.replaceAll("\\{\\w+}", "0123456789abcdef");
+                    assertError(
+                            group.sendRequest(
+                                    0, method.toUpperCase(Locale.ROOT), path, new byte[0], ""),
+                            "unauthorized",
+                            "token");
+                }
+            }
+        }
+        for (String path : List.of("/v1/jobs", "/absent")) {
             assertError(
                     group.sendRequest(0, "GET", path, new byte[0], "wrong"),
                     "unauthorized",

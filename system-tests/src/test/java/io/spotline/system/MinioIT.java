@@ -15,7 +15,6 @@ import io.spotline.examples.nightly.Scale;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,10 +24,7 @@ class MinioIT {
 
     @Test
     void runsNightlyPipelineWithCheckpoints() throws Exception {
-        assumeTrue(
-                Stream.of(System.getenv("PATH").split(":", -1))
-                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "minio"))),
-                "minio is not on PATH");
+        assumeTrue(TestFiles.isOnPath("minio"), "minio is not on PATH");
         GenerateReads.writeInputs(directory.resolve("input"), Scale.TINY.getPairCount(), 1, true);
         String address = "127.0.0.1:" + FreePorts.findPorts(1);
         Launcher launcher =

@@ -2,6 +2,7 @@ package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.api.Job;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.ClusterConfig;
@@ -17,6 +18,7 @@ import io.spotline.system.jobs.GatedJob;
 import io.spotline.testbed.store.FaultClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -37,17 +39,15 @@ final class TestCluster implements AutoCloseable {
     private final Path controlDirectory;
 
     /** The process logs are kept in {@code target/cluster-logs/<name>}. */
-    TestCluster(Path directory, String name) throws Exception {
+    TestCluster(Path directory, String name, String... workerArguments) throws Exception {
         this.directory = directory;
         controlDirectory = Files.createDirectory(directory.resolve("control"));
         jobsJar = TestFiles.createJobsJar(directory);
-        processes =
-                LocalCluster.startTemporaryCluster(
-                        directory,
-                        new ClusterConfig()
-                                .setWorkerSlots(0, WORKER_COUNT)
-                                .addWorkerArgument("--cores=2")
-                                .addWorkerArgument("--memory=512m"));
+        ClusterConfig config =
+                new ClusterConfig().setWorkerSlots(0, WORKER_COUNT).addWorkerArgument("--cores=2");
+        (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))
+                .forEach(config::addWorkerArgument);
+        processes = LocalCluster.startTemporaryCluster(directory, config);
         processes.keepLogs(Path.of("target", "cluster-logs", name));
         client = processes.createClient(Conditions.TIMEOUT);
         S3Config s3Config = processes.getS3Config();
@@ -63,6 +63,18 @@ final class TestCluster implements AutoCloseable {
                 JobOptions.newBuilder().setPolicy(policy).setMinWorkerCount(minWorkerCount).build();
         return JobSubmission.planJob(
                         jobsJar, GatedJob.class.getName(), arguments, OUTPUT_URI, options)
+                .submitJob(client)
+                .getJobId();
+    }
+
+    /** Submits a job of the package {@code jobs} under the policy {@code lineage}. */
+    String submitJob(
+            Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri)
+            throws Exception {
+        Map<String, String> arguments = new HashMap<>(jobArguments);
+        arguments.put("control", controlDirectory.toString());
+        JobOptions options = JobOptions.newBuilder().setPolicy("lineage").build();
+        return JobSubmission.planJob(jobsJar, jobClass.getName(), arguments, outputUri, options)
                 .submitJob(client)
                 .getJobId();
     }
@@ -119,10 +131,26 @@ final class TestCluster implements AutoCloseable {
     /** Waits for a {@link GatedJob} to complete, and checks its output. */
     JobReport awaitCorrectOutput(String jobId) throws Exception {
         JobReport report = awaitState(jobId, JobStates.COMPLETED);
+        assertThat(readOutput()).isEqualTo(GatedJob.computeExpectedOutput());
+        return report;
+    }
+
+    String readOutput() throws Exception {
         Path output = Files.createTempDirectory(directory, "output");
         new OutputReader(store).downloadOutput(OUTPUT_URI, output);
-        assertThat(TestFiles.concatenateParts(output)).isEqualTo(GatedJob.computeExpectedOutput());
-        return report;
+        return TestFiles.concatenateParts(output);
+    }
+
+    /** Returns the environment of a process that uses this cluster's store. */
+    Map<String, String> getStoreVariables() {
+        S3Config config = processes.getS3Config();
+        return Map.of(
+                "AWS_ENDPOINT_URL",
+                config.endpoint().toString(),
+                "AWS_ACCESS_KEY_ID",
+                config.accessKey().id(),
+                "AWS_SECRET_ACCESS_KEY",
+                config.accessKey().secret());
     }
 
     static List<String> listWorkerNames() {

@@ -22,6 +22,11 @@ final class TestFiles {
         }
     }
 
+    static boolean isOnPath(String program) {
+        return Stream.of(System.getenv("PATH").split(":", -1))
+                .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+    }
+
     /** Returns the content of each part file, one character per byte, by relative path. */
     static Map<String, String> readParts(Path directory) throws IOException {
         Map<String, String> contents = new TreeMap<>();

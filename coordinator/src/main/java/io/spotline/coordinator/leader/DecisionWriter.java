@@ -54,12 +54,8 @@ final class DecisionWriter {
      * sees it, so it increases across recoveries too. Waits out an outage of the store.
      */
     long startTenure() throws IOException, InterruptedException {
-        NumberedEntry last =
-                retryRequest(
-                        () -> {
-                            context.registry().verifyGroup(member.getGroup());
-                            return log.readLastEntry(state.getDecisionNumberHint());
-                        });
+        TenureStart.Builder start = TenureStart.newBuilder().setTenureId(tenureId);
+        NumberedEntry last = retryRequest(() -> readLog(start));
         if (last.entry().getGroupEpoch() > member.getGroup().getGroupEpoch()) {
             throw new FencedException(last.number());
         }
@@ -67,17 +63,22 @@ final class DecisionWriter {
         if (leaderEpoch > MAX_LEADER_EPOCH) {
             throw new UnusableStateException("leaderEpoch=" + leaderEpoch + " is exhausted");
         }
-        TenureStart.Builder start =
-                TenureStart.newBuilder().setTenureId(tenureId).setLeaderEpoch(leaderEpoch);
-        if (!state.containsPosition(last.getChanges().getPosition())) {
-            // A recovered group, or a quorum with outdated disks.
-            LOG.warn("restoring the metadata from decision log entry {}", last.number());
-            start.setRestoredState(retryRequest(() -> log.replayEntries(last)));
-        }
-        appender.commitTenureStart(start.build());
+        appender.commitTenureStart(start.setLeaderEpoch(leaderEpoch).build());
         lastEntry = last;
         appendEntry();
         return leaderEpoch;
+    }
+
+    /** Returns the last entry, and adds the log's state to {@code start} if the member lacks it. */
+    private NumberedEntry readLog(TenureStart.Builder start) throws IOException {
+        context.registry().verifyGroup(member.getGroup());
+        NumberedEntry last = log.readLastEntry(state.getDecisionNumberHint());
+        if (!state.containsPosition(last.getChanges().getPosition())) {
+            // A recovered group, or a quorum with outdated disks.
+            LOG.warn("restoring the metadata from decision log entry {}", last.number());
+            start.setRestoredState(log.replayEntries(last));
+        }
+        return last;
     }
 
     /** Serves {@link #requestFlush} and runs {@code flushListener} after each entry. */

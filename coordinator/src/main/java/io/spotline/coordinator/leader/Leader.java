@@ -100,6 +100,7 @@ final class Leader {
                         appender,
                         decisions);
         startLoop(newLoop);
+        startTask(() -> GarbageCollector.runCollections(this, context));
         decisions.runWriter(() -> newLoop.postRecords(List.of()));
     }
 

@@ -46,6 +46,12 @@ public final class LeaderService {
         reporter = leader.getReporter();
     }
 
+    /** Returns the generation in which to store a jar for the next submission. */
+    public long getJarGeneration() throws IOException, InterruptedException {
+        awaitRestoredState();
+        return state.getJarGeneration();
+    }
+
     /** Returns once the submission is in the decision log. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -76,7 +82,7 @@ public final class LeaderService {
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
         if (state.findOutputOwner(definition.getOutputUri()).isEmpty()) {
-            JobSubmitted pinned = context.planner().pinInputs(submission);
+            JobSubmitted pinned = context.planner().pinInputs(submission, state.getJarGeneration());
             RecordOutcome outcome =
                     appender.commitRecord(
                             leader.getClock()
@@ -84,6 +90,10 @@ public final class LeaderService {
                                     .setJobSubmitted(pinned));
             if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
                 return;
+            }
+            if (outcome == RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED) {
+                throw ErrorCode.BAD_JAR.createException(
+                        "jar " + definition.getJarSha256() + " has expired; upload it again");
             }
         }
         String owner =
@@ -101,6 +111,7 @@ public final class LeaderService {
         JobDefinition actual =
                 repeated.getDefinition().toBuilder()
                         .setJobId(expected.getJobId())
+                        .setJarUri(expected.getJarUri())
                         .setCheckpointUri(expected.getCheckpointUri())
                         .build();
         if (!actual.equals(expected)) {

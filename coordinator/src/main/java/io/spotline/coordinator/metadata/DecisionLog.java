@@ -7,8 +7,8 @@ import java.io.IOException;
 
 /**
  * The numbered log in the object store. Numbers are consecutive from 1, and each is claimed by a
- * conditional PUT, so two writers cannot both extend the same entry. No entry is ever deleted: a
- * paused former leader could claim its number again.
+ * conditional PUT, so two writers cannot both extend the same entry. An old entry is emptied, never
+ * deleted: a paused former leader could claim its number again.
  */
 public final class DecisionLog {
     /** The position before the first entry. */
@@ -16,6 +16,10 @@ public final class DecisionLog {
             new NumberedEntry(0, DecisionEntry.getDefaultInstance());
 
     static final int MAX_DELTA_COUNT = 128;
+
+    /** Far more than a replay reads, so that the log also documents the last few nights. */
+    static final int RETAINED_ENTRY_COUNT = 4096;
+
     private static final long MIN_DELTA_BYTES = 1 << 20;
 
     /** An entry and its number. */
@@ -57,9 +61,29 @@ public final class DecisionLog {
 
     private NumberedEntry readEntry(long number) throws IOException {
         String uri = layout.getDecisionUri(number);
+        byte[] bytes = store.readBytes(uri);
+        if (bytes.length == 0 && containsEntry(number + RETAINED_ENTRY_COUNT)) {
+            throw new IOException(uri + " has been superseded; read the last entry again");
+        }
         return new NumberedEntry(
-                number,
-                StoredFormat.decodeMessage(store.readBytes(uri), DecisionEntry.parser(), uri));
+                number, StoredFormat.decodeMessage(bytes, DecisionEntry.parser(), uri));
+    }
+
+    /** Empties the entries that are far older than entry {@code lastNumber}, in ascending order. */
+    public void emptyOldEntries(long lastNumber) throws IOException {
+        long endNumber = lastNumber - RETAINED_ENTRY_COUNT + 1;
+        long firstNumber = endNumber;
+        for (long lowNumber = 1; lowNumber < firstNumber; ) {
+            long number = (lowNumber + firstNumber) / 2;
+            if (store.headObject(layout.getDecisionUri(number)).length() == 0) {
+                lowNumber = number + 1;
+            } else {
+                firstNumber = number;
+            }
+        }
+        for (long number = firstNumber; number < endNumber; number++) {
+            store.putBytes(layout.getDecisionUri(number), new byte[0]);
+        }
     }
 
     /** Returns the whole state as of {@code last}. */

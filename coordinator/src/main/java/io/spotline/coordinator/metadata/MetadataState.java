@@ -33,6 +33,9 @@ public final class MetadataState {
     private static final long MAX_CLEANED_JOB_BYTES = 32 << 20;
     private static final int MAX_EARLIER_POSITION_COUNT = 256;
 
+    /** A running job adds about three records per second, so a generation lasts a few nights. */
+    static final int RECORDS_PER_JAR_GENERATION = 1 << 17;
+
     private final NavigableMap<Long, StateRecord> recordsBySequence = new TreeMap<>();
     private final Map<Long, RetainedJob> jobsById = new LinkedHashMap<>();
     private final Map<String, Long> jobIdsByIdempotencyKey = new HashMap<>();
@@ -91,6 +94,9 @@ public final class MetadataState {
             }
             if (findOutputOwner(submission.getDefinition().getOutputUri()).isPresent()) {
                 return RecordOutcome.RECORD_OUTCOME_OUTPUT_RESERVED;
+            }
+            if (submission.getJarGeneration() < getJarGeneration() - 1) {
+                return RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED;
             }
             isAccepted = job == null;
         } else {
@@ -204,6 +210,19 @@ public final class MetadataState {
 
     public synchronized long getLeaderEpoch() {
         return leaderEpoch;
+    }
+
+    /** Returns the generation of new jars. A submission may also use the previous one. */
+    public synchronized long getJarGeneration() {
+        return sequence / RECORDS_PER_JAR_GENERATION;
+    }
+
+    /** Returns the oldest jar generation that an unfinished or a future job can use. */
+    public synchronized long findOldestJarGeneration() {
+        return reservedOutputsByJobId.keySet().stream()
+                .map(jobsById::get)
+                .mapToLong(job -> job.getSubmission().getJarGeneration())
+                .reduce(getJarGeneration() - 1, Math::min);
     }
 
     public synchronized long getDecisionNumberHint() {

@@ -15,8 +15,12 @@ public record StoreLayout(String storeUri) {
         return getUri("groups/" + groupEpoch + "/" + name);
     }
 
-    public String getJarUri(String sha256) {
-        return getUri("jars/" + sha256 + ".jar");
+    public String getJarsUri() {
+        return getUri("jars/");
+    }
+
+    public String getJarUri(long generation, String sha256) {
+        return getUri("jars/" + generation + "/" + sha256 + ".jar");
     }
 
     public String getCheckpointUri(long jobId) {

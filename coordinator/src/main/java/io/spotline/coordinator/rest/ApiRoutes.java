@@ -191,19 +191,19 @@ final class ApiRoutes {
                 .orElseThrow(() -> new NotLeaderException("this coordinator does not lead"));
     }
 
-    private Message findJar(ApiRequest request) throws IOException {
-        getLeader();
+    private Message findJar(ApiRequest request) throws IOException, InterruptedException {
         String sha256 = request.getPathParameter("jar_sha256");
-        if (!jars.containsJar(sha256)) {
+        if (!jars.containsJar(getLeader().getJarGeneration(), sha256)) {
             throw ErrorCode.NOT_FOUND.createException("there is no jar " + sha256);
         }
         return Empty.getDefaultInstance();
     }
 
-    private Message storeJar(ApiRequest request) throws IOException {
-        getLeader();
+    private Message storeJar(ApiRequest request) throws IOException, InterruptedException {
         jars.storeJar(
-                request.getPathParameter("jar_sha256"), request.openBody(SizeLimits.MAX_JAR_BYTES));
+                getLeader().getJarGeneration(),
+                request.getPathParameter("jar_sha256"),
+                request.openBody(SizeLimits.MAX_JAR_BYTES));
         return Empty.getDefaultInstance();
     }
 

@@ -21,7 +21,10 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
-/** Job jars in the store, named by their SHA-256. Thread-safe. */
+/**
+ * Job jars in the store, named by their generation and SHA-256. A deleted name is never used again,
+ * so a late deletion by a former leader is harmless. Thread-safe.
+ */
 public final class JarRepository {
     private static final Pattern SHA256_FORMAT = Pattern.compile("[0-9a-f]{64}");
     private static final int MAX_CACHED_JAR_COUNT = 4;
@@ -37,16 +40,16 @@ public final class JarRepository {
         this.temporaryDirectory = temporaryDirectory;
     }
 
-    public boolean containsJar(String sha256) throws IOException {
+    public boolean containsJar(long generation, String sha256) throws IOException {
         if (!SHA256_FORMAT.matcher(sha256).matches()) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "jar_sha256='" + sha256 + "' is not 64 lowercase hexadecimal digits");
         }
-        return store.findObject(layout.getJarUri(sha256)).isPresent();
+        return store.findObject(layout.getJarUri(generation, sha256)).isPresent();
     }
 
     /** Verifies {@code content} and uploads it, unless the store has the jar. */
-    public void storeJar(String sha256, InputStream content) throws IOException {
+    public void storeJar(long generation, String sha256, InputStream content) throws IOException {
         Path file = Files.createTempFile(temporaryDirectory, "upload", ".jar");
         try {
             MessageDigest digest = createDigest();
@@ -60,25 +63,44 @@ public final class JarRepository {
                         "the body has SHA-256 " + actualSha256 + "; expected " + sha256);
             }
             indexJar(sha256, file);
-            if (!containsJar(sha256)) {
-                store.putFile(layout.getJarUri(sha256), file);
+            if (!containsJar(generation, sha256)) {
+                store.putFile(layout.getJarUri(generation, sha256), file);
             }
         } finally {
             Files.deleteIfExists(file);
         }
     }
 
-    /** Refuses unless the jar is stored and has the class. */
-    void checkClass(String sha256, String className) throws IOException {
-        if (!containsJar(sha256)) {
-            throw ErrorCode.BAD_JAR.createException(
-                    "jar " + sha256 + " has not been uploaded; PUT it to /v1/jars/" + sha256);
+    /** Deletes the jars of all generations before {@code generation}. */
+    public void deleteJarsBefore(long generation) throws IOException {
+        for (String directoryUri : store.listAllPages(layout.getJarsUri(), false).directoryUris()) {
+            String name = directoryUri.substring(layout.getJarsUri().length()).replace("/", "");
+            if (name.matches("\\d{1,18}") && Long.parseLong(name) < generation) {
+                store.deletePrefix(directoryUri);
+            }
         }
+    }
+
+    /** Returns the jar's generation, which may have ended between the upload and the submission. */
+    long findGeneration(long currentGeneration, String sha256) throws IOException {
+        for (long generation = currentGeneration;
+                generation >= Math.max(0, currentGeneration - 1);
+                generation--) {
+            if (containsJar(generation, sha256)) {
+                return generation;
+            }
+        }
+        throw ErrorCode.BAD_JAR.createException(
+                "jar " + sha256 + " has not been uploaded; PUT it to /v1/jars/" + sha256);
+    }
+
+    /** Refuses unless the jar has the class. */
+    void checkClass(long generation, String sha256, String className) throws IOException {
         Set<String> entryNames = findCachedEntryNames(sha256);
         if (entryNames == null) {
             Path file = Files.createTempFile(temporaryDirectory, "download", ".jar");
             try {
-                store.downloadFile(layout.getJarUri(sha256), file);
+                store.downloadFile(layout.getJarUri(generation, sha256), file);
                 entryNames = indexJar(sha256, file);
             } finally {
                 Files.deleteIfExists(file);

@@ -33,6 +33,10 @@ public final class SubmissionPlanner {
         this.jars = jars;
     }
 
+    public JarRepository getJars() {
+        return jars;
+    }
+
     /** Makes the checks that need no I/O, and returns the submission without pinned inputs. */
     public JobSubmitted createSubmission(SubmitRequest request, long jobId)
             throws RequestRefusedException {
@@ -64,7 +68,6 @@ public final class SubmissionPlanner {
                                         request.getName().isEmpty()
                                                 ? request.getClassName()
                                                 : request.getName())
-                                .setJarUri(layout.getJarUri(request.getJarSha256()))
                                 .setJarSha256(request.getJarSha256())
                                 .setClassName(request.getClassName())
                                 .putAllArguments(request.getArgumentsMap())
@@ -111,13 +114,15 @@ public final class SubmissionPlanner {
     }
 
     /** Checks the output and the jar in the store, and returns the submission with its splits. */
-    public JobSubmitted pinInputs(JobSubmitted submission) throws IOException {
+    public JobSubmitted pinInputs(JobSubmitted submission, long currentJarGeneration)
+            throws IOException {
         JobDefinition definition = submission.getDefinition();
         if (new OutputPublisher(store).isOutputPresent(definition.getOutputUri())) {
             throw ErrorCode.OUTPUT_EXISTS.createException(
                     "output " + definition.getOutputUri() + " already exists");
         }
-        jars.checkClass(definition.getJarSha256(), definition.getClassName());
+        long jarGeneration = jars.findGeneration(currentJarGeneration, definition.getJarSha256());
+        jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         // Sources with the same glob must see the same versions of the same objects.
         Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
@@ -145,7 +150,14 @@ public final class SubmissionPlanner {
             SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
             graph.getStagesBuilder(stageIndex).setSource(pinned);
         }
-        return submission.toBuilder().setGraph(graph).build();
+        return submission.toBuilder()
+                .setDefinition(
+                        definition.toBuilder()
+                                .setJarUri(
+                                        layout.getJarUri(jarGeneration, definition.getJarSha256())))
+                .setJarGeneration(jarGeneration)
+                .setGraph(graph)
+                .build();
     }
 
     private List<InputSplit> listInputs(String glob) throws IOException {

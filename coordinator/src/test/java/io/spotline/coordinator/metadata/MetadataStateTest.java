@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
+import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.JobDefinition;
@@ -24,10 +25,12 @@ import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.protocol.message.TenureStart;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -125,6 +128,60 @@ class MetadataStateTest {
             assertThat(log.fenceGroup()).isEqualTo(1);
             assertThat(log.appendEntry(DecisionLog.createNextEntry(last, 0, state))).isFalse();
             assertThat(log.replayEntries(log.readLastEntry(0))).isEqualTo(state.createImage(0));
+        }
+    }
+
+    @Test
+    void emptiesOldEntriesButKeepsTheirNumbersClaimed(@TempDir Path directory) throws IOException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            StoreLayout layout = new StoreLayout(StorageUris.formatFileUri(directory));
+            DecisionLog log = new DecisionLog(store, layout);
+            submitJob(1, "", "s3://b/out");
+            NumberedEntry first = DecisionLog.createNextEntry(DecisionLog.START, 0, state);
+            NumberedEntry last = DecisionLog.START;
+            Files.createDirectory(directory.resolve("decisions"));
+            while (last.number() < DecisionLog.RETAINED_ENTRY_COUNT + 10) {
+                last = DecisionLog.createNextEntry(last, 0, state);
+                Files.write(
+                        StorageUris.getPath(layout.getDecisionUri(last.number())),
+                        StoredFormat.encodeMessage(last.entry()));
+            }
+
+            log.emptyOldEntries(last.number() - 7);
+            log.emptyOldEntries(last.number());
+
+            assertThat(store.listObjects(layout.storeUri() + "/"))
+                    .filteredOn(object -> object.length() == 0)
+                    .hasSize(10)
+                    .last()
+                    .matches(object -> object.uri().equals(layout.getDecisionUri(10)));
+            assertThat(log.appendEntry(first)).as("a paused former leader's append").isFalse();
+            assertThat(log.replayEntries(log.readLastEntry(0))).isEqualTo(state.createImage(0));
+        }
+    }
+
+    @Test
+    void deletesOnlyJarsThatNoUnfinishedOrFutureJobCanUse(@TempDir Path directory)
+            throws IOException {
+        submitJob(1, "", "s3://b/out");
+        while (state.getJarGeneration() < 2) {
+            applyRecord(createRecord(1).setAccounting(JobReport.getDefaultInstance()));
+        }
+
+        assertThat(state.findOldestJarGeneration()).isZero();
+        endJob(1, JobStates.CANCELLED);
+        assertThat(state.findOldestJarGeneration()).isEqualTo(1);
+        assertThat(submitJob(2, "", "s3://b/out"))
+                .isEqualTo(RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED);
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            StoreLayout layout = new StoreLayout(StorageUris.formatFileUri(directory));
+            for (long generation : new long[] {0, 1, 10}) {
+                store.putBytes(layout.getJarUri(generation, "jar"), new byte[1]);
+            }
+            new JarRepository(store, layout, directory).deleteJarsBefore(1);
+            assertThat(store.listObjects(layout.getJarsUri()))
+                    .extracting(ObjectInfo::uri)
+                    .containsExactly(layout.getJarUri(1, "jar"), layout.getJarUri(10, "jar"));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.spotline.execution.task;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,8 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A temporary file with runs of checksummed blocks: written first, then read repeatedly. */
 public final class SpillFile implements Closeable {
     private final TaskContext context;
+    private final Path file;
     private final FileChannel channel;
     private final Arena arena = Arena.ofConfined();
     private final List<Long> runEndOffsets = new ArrayList<>();
@@ -28,7 +30,9 @@ public final class SpillFile implements Closeable {
     public SpillFile(TaskContext context) {
         this.context = context;
         try {
-            channel = FileChannel.open(context.createScratchFile(), READ, WRITE, DELETE_ON_CLOSE);
+            // The file keeps its name, so that the worker can count it against the disk budget.
+            file = context.createScratchFile();
+            channel = FileChannel.open(file, READ, WRITE);
         } catch (IOException exception) {
             throw context.recordIoFailure(exception);
         }
@@ -85,6 +89,7 @@ public final class SpillFile implements Closeable {
         }
         try {
             channel.close();
+            Files.deleteIfExists(file);
         } catch (IOException exception) {
             context.recordIoFailure(exception);
         }

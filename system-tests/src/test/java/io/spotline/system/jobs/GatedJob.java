@@ -93,7 +93,7 @@ public final class GatedJob implements Job {
                 .named("gate-" + stageIndex);
     }
 
-    private static void passGate(Path control, int stageIndex) {
+    static void passGate(Path control, int stageIndex) {
         try {
             Files.createFile(control.resolve("run-" + stageIndex + "-" + UUID.randomUUID()));
         } catch (IOException e) {

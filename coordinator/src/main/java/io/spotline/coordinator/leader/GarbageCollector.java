@@ -1,0 +1,32 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.metadata.DecisionLog;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frees old decision log entries and jars. What it selects stays unused under any later leader. */
+final class GarbageCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+    private static final Duration INTERVAL = Duration.ofMinutes(10);
+
+    private GarbageCollector() {}
+
+    /** Runs until the thread is interrupted. */
+    static void runCollections(Leader leader, LeaderContext context) throws InterruptedException {
+        while (true) {
+            Thread.sleep(INTERVAL);
+            try {
+                new DecisionLog(context.store(), context.layout())
+                        .emptyOldEntries(leader.getState().getDecisionNumberHint());
+                long generation = leader.getState().findOldestJarGeneration();
+                // A recovery must not return to a state in which an older generation is in use.
+                leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
+                context.planner().getJars().deleteJarsBefore(generation);
+            } catch (IOException e) {
+                LOG.warn("cannot free old objects in the store: {}", e.toString());
+            }
+        }
+    }
+}

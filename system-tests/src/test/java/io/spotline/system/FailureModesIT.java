@@ -1,0 +1,271 @@
+package io.spotline.system;
+
+import static io.spotline.system.Conditions.TIMEOUT;
+import static io.spotline.system.Conditions.waitUntil;
+import static io.spotline.system.TestCluster.OUTPUT_URI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.spotline.cli.cluster.Installation;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.storage.OutputLayout;
+import io.spotline.system.jobs.DeepChainJob;
+import io.spotline.system.jobs.SkewedJob;
+import io.spotline.testbed.store.FaultRule;
+import io.spotline.testbed.store.FaultRule.Action;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rows of docs/failure-modes.md that {@link RecoveryIT} does not cover. */
+class FailureModesIT {
+    @TempDir private Path directory;
+    private String testName;
+    private TestCluster cluster;
+
+    @BeforeEach
+    void readTestName(TestInfo test) {
+        testName = test.getTestMethod().orElseThrow().getName();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    private void startCluster(String... workerArguments) throws Exception {
+        cluster = new TestCluster(directory, testName, workerArguments);
+    }
+
+    @Test
+    void revocationsUseUpNoRetries() throws Exception {
+        startCluster();
+        cluster.holdStage(0);
+        String jobId = cluster.submitGatedJob("lineage");
+        // The same four tasks start first each time, and a task may fail three times.
+        for (int round = 1; round <= 4; round++) {
+            int expectedCount = 4 * round;
+            waitUntil("all slots are in use", () -> cluster.countAttempts(0) >= expectedCount);
+            cluster.revokeWorkers();
+            cluster.startWorkers();
+        }
+        cluster.releaseStage(0);
+
+        assertThat(cluster.awaitCorrectOutput(jobId).getRevocationCount()).isEqualTo(8);
+    }
+
+    @Test
+    void rebuildsDataOfSilentWorkerOnTheOnlyOtherWorker() throws Exception {
+        // Only the leader's announcement can end a fetch from the silent worker.
+        startCluster("--memory=512m", "--peer-timeout=1h");
+        cluster.holdStage(0);
+        cluster.holdStage(1);
+        String jobId = cluster.submitGatedJob("lineage");
+        waitUntil("both workers run tasks", () -> cluster.countAttempts(0) >= 4);
+        cluster.releaseStage(0);
+        cluster.awaitStageStart(1);
+        String workerName = LocalCluster.getWorkerName(0);
+
+        cluster.processes.getProcesses().pauseProcess(workerName);
+        cluster.releaseStage(1);
+
+        JobReport report = cluster.awaitCorrectOutput(jobId);
+        assertThat(report.getRevocationCount()).isEqualTo(1);
+        assertThat(report.getRebuiltPartitionCount()).isPositive();
+        cluster.processes.getProcesses().resumeProcess(workerName);
+        waitUntil(
+                "the worker has rejoined",
+                () -> cluster.client.getClusterStatus().getWorkersCount() == 2);
+        awaitNoTemporaryData();
+    }
+
+    @Test
+    void publishesOneAttemptWhenALostWorkersUploadArrivesLate() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(FaultRule.createRule("PUT", "/part-00000", Action.HOLD_BEFORE));
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.storeFaults.awaitHeldRequest(TIMEOUT);
+        cluster.revokeWorkers();
+        cluster.startWorkers();
+        cluster.awaitCorrectOutput(jobId);
+        byte[] manifest = cluster.store.readBytes(OutputLayout.getManifestUri(OUTPUT_URI));
+
+        cluster.storeFaults.releaseAllRequests();
+
+        waitUntil(
+                "the late upload is applied",
+                () ->
+                        Files.readAllLines(
+                                        cluster.processes
+                                                .getProcesses()
+                                                .getLogDirectory()
+                                                .resolve("store-requests.log"))
+                                .stream()
+                                .anyMatch(line -> line.contains("HOLD_BEFORE")));
+        cluster.awaitCorrectOutput(jobId);
+        assertThat(cluster.store.readBytes(OutputLayout.getManifestUri(OUTPUT_URI)))
+                .isEqualTo(manifest);
+    }
+
+    @Test
+    void freesDisksAndStoreAfterFailureCancellationAndSuccess() throws Exception {
+        startCluster();
+        cluster.holdStage(1);
+        String failedJobId = cluster.submitGatedJob("lineage", 0, true);
+        cluster.awaitStageStart(1);
+        cluster.revokeWorkers();
+        cluster.startWorkers();
+        cluster.awaitState(failedJobId, JobStates.FAILED);
+        awaitNoTemporaryData();
+
+        String cancelledJobId = cluster.submitGatedJob("checkpoint-all");
+        cluster.awaitReport(
+                cancelledJobId, "stage 0 is saved", job -> job.getSavedCheckpointCount() > 0);
+        assertThat(listWorkerFiles()).isNotEmpty();
+        cluster.client.cancelJob(cancelledJobId);
+        cluster.releaseStage(1);
+        awaitNoTemporaryData();
+        assertThat(cluster.store.listObjects(OUTPUT_URI)).isEmpty();
+
+        cluster.awaitCorrectOutput(cluster.submitGatedJob("checkpoint-all"));
+        awaitNoTemporaryData();
+    }
+
+    @Test
+    void stallsOnFullFileSystemAndMovesTheWork() throws Exception {
+        assumeTrue(
+                new ProcessBuilder(
+                                        "sh",
+                                        "-c",
+                                        "unshare -Urm mount -t tmpfs none \"$0\"",
+                                        directory.toString())
+                                .start()
+                                .waitFor()
+                        == 0,
+                "needs user namespaces");
+        startCluster();
+        cluster.revokeWorkers();
+        Path disk = Files.createDirectory(directory.resolve("small-disk"));
+        // The budget is wrong on purpose, as when another program fills the disk.
+        cluster.processes
+                .getProcesses()
+                .startProcess(
+                        "small-worker",
+                        List.of(
+                                "unshare",
+                                "-Urm",
+                                "sh",
+                                "-c",
+                                "mount -t tmpfs -o size=1m none \"$0\" && exec \"$@\"",
+                                disk.toString(),
+                                Installation.getLauncher().toString(),
+                                "worker",
+                                "--cores=2",
+                                "--memory=512m",
+                                "--disk-budget=1g",
+                                "--data-directory=" + disk,
+                                "--coordinators=" + cluster.processes.formatCoordinatorAddresses(),
+                                "--credentials="
+                                        + cluster.processes.loadCredentials().getDirectory()),
+                        cluster.getStoreVariables());
+
+        String jobId = cluster.submitGatedJob("lineage");
+
+        cluster.awaitReport(
+                jobId,
+                "the job stalls on the full disk",
+                job -> job.getStallReason().contains("No space left on device"));
+        cluster.processes.startWorker(0);
+        cluster.awaitCorrectOutput(jobId);
+        assertThat(cluster.processes.getProcesses().findProcess("small-worker")).isPresent();
+    }
+
+    @Test
+    void waitsOutStoreOutageThatOnlyWorkersSee() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "/part-\\d+", Action.SLOW_DOWN)
+                        .withCount(Integer.MAX_VALUE));
+        String jobId = cluster.submitGatedJob("lineage");
+
+        cluster.awaitReport(
+                jobId,
+                "the job stalls",
+                job -> job.getStallReason().contains("unreachable from the workers"));
+        cluster.storeFaults.clearRules();
+
+        assertThat(cluster.awaitCorrectOutput(jobId).getRebuiltPartitionCount()).isZero();
+    }
+
+    @Test
+    void finishesKeyThatExceedsTheHeapAndNamesItsPartition() throws Exception {
+        startCluster("--memory=128m");
+
+        JobReport report =
+                cluster.awaitState(
+                        cluster.submitJob(SkewedJob.class, Map.of(), OUTPUT_URI),
+                        JobStates.COMPLETED);
+
+        int rowCount = SkewedJob.SEED_COUNT * SkewedJob.ROWS_PER_SEED;
+        assertThat(cluster.readOutput())
+                .isEqualTo("0=%d\n1=%d\n", rowCount / 10 * 9, rowCount / 10);
+        StageReport grouping = report.getStages(1);
+        assertThat(grouping.getMaxPartitionBytes())
+                .isGreaterThan(0.8 * grouping.getRawBytes())
+                .isGreaterThan(128 << 20);
+        assertThat(report.getRevocationCount()).isZero();
+    }
+
+    @Test
+    void rebuildsLineageThatIsThousandsOfStagesDeep() throws Exception {
+        startCluster();
+        cluster.holdStage(0);
+        String jobId = cluster.submitJob(DeepChainJob.class, Map.of("depth", "2000"), OUTPUT_URI);
+        cluster.awaitStageStart(0);
+
+        cluster.revokeLeader(TestCluster.listWorkerNames());
+        cluster.releaseStage(0);
+        cluster.startWorkers();
+
+        assertThat(cluster.awaitState(jobId, JobStates.COMPLETED).getRebuiltPartitionCount())
+                .isGreaterThanOrEqualTo(2000);
+        assertThat(cluster.readOutput()).isEqualTo("2000\n2001\n2002\n2003\n");
+    }
+
+    private void awaitNoTemporaryData() throws Exception {
+        waitUntil("the workers' disks are empty", () -> listWorkerFiles().isEmpty());
+        waitUntil(
+                "the checkpoints are deleted",
+                () ->
+                        cluster.store.listObjects("s3://" + LocalCluster.BUCKET_NAME + "/").stream()
+                                .noneMatch(object -> object.uri().contains("/checkpoints/")));
+    }
+
+    /** Leaves out the lock file and the jar cache. */
+    private List<File> listWorkerFiles() {
+        return TestCluster.listWorkerNames().stream()
+                .map(name -> cluster.processes.getDiskDirectory(name).toFile())
+                .flatMap(FailureModesIT::listChildren)
+                .flatMap(FailureModesIT::listChildren)
+                .filter(file -> !file.getName().matches(".*\\.(lock|jar)"))
+                .toList();
+    }
+
+    /** Tolerates concurrent deletion, unlike {@link Files#walk}. */
+    private static Stream<File> listChildren(File parent) {
+        return Stream.ofNullable(parent.listFiles()).flatMap(Stream::of);
+    }
+}
