@@ -11,3 +11,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | A worker whose event loop was blocked kept its tasks forever (found by review). | Heartbeats come from another thread. | A watchdog on that thread stops the worker. | `LeaderSessionTest.stopsWhenItsLoopIsBlocked` |
 | Five unfinished jobs with 15 MiB of arguments each kept every new worker from registering (found by review). | All job starts went into one control message, which exceeded its limit. | Large job starts get a message each. | `ApiTest.startsJobsThatTogetherExceedTheMessageLimit` |
 | The store grew without bound (found by review). | Decision log entries and jars were never deleted. | The leader empties old entries, and deletes old generations of jars. | `MetadataStateTest.emptiesOldEntries*`, `deletesOnlyJars*` |
+| After a change of leader, a job with too few workers was `running` for up to 3 s (promise check, seeds 13 and 18). | No pass updates the stall reason while the leader waits for workers to register. | The report computes it during that wait. | `GroupFailureTest.reportsStallWhileNewLeaderWaitsForWorkers` |

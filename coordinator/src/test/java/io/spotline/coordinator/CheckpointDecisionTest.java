@@ -46,7 +46,11 @@ class CheckpointDecisionTest {
 
         @Override
         public Optional<JobReport> createJobReport(long jobId, long nowMicros) {
-            return Optional.empty();
+            return Optional.of(
+                    JobReport.newBuilder()
+                            .setJobId(Identifiers.formatId(jobId))
+                            .setState("running")
+                            .build());
         }
 
         @Override

@@ -98,6 +98,31 @@ class GroupFailureTest {
     }
 
     @Test
+    void reportsStallWhileNewLeaderWaitsForWorkers() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getOptionsBuilder().setMinWorkerCount(2);
+        String jobId = group.submitJob(request);
+        try (ScriptedWorker _ = connectToLeader(group, createRegistration(1))) {
+            waitUntil("the worker count is replicated", this::hasRecordedWorker);
+            group.stopMember(leader);
+        }
+
+        assertThat(group.getJob(jobId).getStallReason()).contains("fewer than the minimum of 2");
+    }
+
+    private boolean hasRecordedWorker() throws Exception {
+        // The acknowledgement puts all committed records in the decision log.
+        group.submitJob("other");
+        DecisionLog log = createDecisionLog();
+        return log.replayEntries(log.readLastEntry(0)).getRecordsList().stream()
+                .anyMatch(record -> record.getRecord().getStatistics().getWorkerCount() == 1);
+    }
+
+    private DecisionLog createDecisionLog() {
+        return new DecisionLog(group.store.createClient(), new StoreLayout(group.getStoreUri()));
+    }
+
+    @Test
     void refusesReadsWithoutQuorum() throws Exception {
         group.stopMember(follower);
         group.stopMember(otherFollower);
@@ -194,9 +219,7 @@ class GroupFailureTest {
         String laterJobId;
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
             registration = worker.awaitNextRegistration();
-            DecisionLog log =
-                    new DecisionLog(
-                            group.store.createClient(), new StoreLayout(group.getStoreUri()));
+            DecisionLog log = createDecisionLog();
             waitUntil(
                     "the stage's layout is in the decision log",
                     () ->

@@ -1,5 +1,6 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
@@ -437,7 +438,13 @@ public final class ClusterScheduler implements Scheduler {
         if (job.isCommitDecided) {
             forecaster.updateForecastIfDue(job);
         }
-        return Optional.of(JobReports.createReport(job, nowMicros).build());
+        JobReport.Builder report = JobReports.createReport(job, nowMicros);
+        // No pass updates the stall reason while a new leader waits for the workers.
+        String stallReason = !hasStarted || graceEndMicros != 0 ? findStallReason(job) : "";
+        if (!stallReason.isEmpty() && !job.isCommitDecided) {
+            report.setState(JobStates.STALLED).setStallReason(stallReason);
+        }
+        return Optional.of(report.build());
     }
 
     @Override
