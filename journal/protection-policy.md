@@ -113,8 +113,10 @@ model underrated losses when stages are uneven. A grid of 108 settings over 12 s
 | Exposure to single losses 1, 2, 4; repair gain 1, **4**, 16 | none visible |
 | **Time in use at least the stage's age** (10 seeds, later code) | 1.293 to 1.262, mostly on `peak`; twice the age gave 1.291, so this may be noise |
 
-The remaining weakness is that the policy does not know how long later stages will take. It gave `unique_pairs`, which stays in use
-for a third of the job, 2 copies, and the short-lived `hits` 5. The stage times of the previous night would fix that.
+The policy did not know how long later stages would take. It gave `unique_pairs`, which stays in use for a third of the job, 2
+copies, and the short-lived `hits` 5. The statistics now keep the stage end times of the last run. Wrong guess: that this would
+lower the overhead. The mean stayed at 1.246 against 1.248 (16 seeds, later code). It was kept because the job's end is now
+foreseen, which cut wasted uploads from 0.32 to 0.05 GB per night.
 
 The prior of one burst per job first faded as 1 ÷ (1 + jobs) through the observed time alone, which left 207 TB of copies on `calm`
 after five nights. Letting its weight fade too gave 127 TB, and costs on `crash` after calm nights: 1.168 (3 seeds) became 1.230

@@ -268,7 +268,7 @@ public final class ClusterScheduler implements Scheduler {
         parts.checkpoints.removeJob(job);
         parts.dispatcher.removeJob(job);
         if (hasStarted) {
-            parts.estimator.recordJobEnd();
+            parts.estimator.recordJobEnd(job);
             parts.bandwidth.raiseEstimate();
             proposeStatistics();
         }

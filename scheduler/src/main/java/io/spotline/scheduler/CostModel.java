@@ -16,6 +16,7 @@ record CostModel(
         double storeBytesPerSecond,
         double meanStageSeconds,
         double remainingSeconds,
+        double[] stageEndSeconds,
         long nowMicros) {
     private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
     private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 3e-9;
@@ -43,6 +44,16 @@ record CostModel(
 
     /** Returns the time during which first runs of tasks will depend on the stage. */
     double estimateFrontierSeconds(StageRun stage) {
+        if (stageEndSeconds.length > 0) {
+            double endSeconds =
+                    stage.consumers.stream()
+                            .filter(consumer -> !consumer.isCompleted)
+                            .mapToDouble(consumer -> stageEndSeconds[consumer.index])
+                            .max()
+                            .orElse(0);
+            return Math.max(
+                    estimateWorkSeconds(stage) / 2, endSeconds - stageEndSeconds[stage.index]);
+        }
         int stageDistance =
                 Math.max(
                         1,

@@ -1,5 +1,6 @@
 package io.spotline.scheduler;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -79,6 +80,7 @@ final class ProtectionPlanner {
                             Math.max(
                                     jobSeconds - job.getElapsedSeconds(nowMicros),
                                     jobSeconds / levelCount),
+                            estimator.getEarlierRun().predictStageEnds(job, nowMicros),
                             nowMicros);
             List<StageRun> stages = selectStages(job);
             copyPolicy.chooseCopyCounts(stages, model, diskBudgetBytes);
@@ -95,14 +97,22 @@ final class ProtectionPlanner {
         return stages.stream().filter(stage -> stage.resultCount > 0).toList();
     }
 
-    /** Extrapolates from the share of stages that are done. */
+    /**
+     * Follows the last run of the same plan, or extrapolates from the share of stages that are
+     * done.
+     */
     private double estimateJobSeconds(JobRun job) {
+        double elapsedSeconds = Math.max(0.01, job.getElapsedSeconds(outbox.getNowMicros()));
+        double[] stageEndSeconds =
+                estimator.getEarlierRun().predictStageEnds(job, outbox.getNowMicros());
+        if (stageEndSeconds.length > 0) {
+            return elapsedSeconds + Arrays.stream(stageEndSeconds).max().orElseThrow();
+        }
         double doneStageCount = job.completedStageCount;
         for (StageRun stage : job.runningStages) {
             doneStageCount +=
                     stage.isCompleted ? 0 : (double) stage.resultCount / stage.partitions.size();
         }
-        double elapsedSeconds = Math.max(0.01, job.getElapsedSeconds(outbox.getNowMicros()));
         double extrapolatedSeconds =
                 elapsedSeconds * job.stages.size() / Math.max(0.01, doneStageCount);
         double earlierSeconds = estimator.getMeanJobSeconds();

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -79,7 +80,18 @@ final class RevocationEstimator {
         unclassifiedLosses.removeIf(loss -> loss.workerId() == workerId);
     }
 
-    void recordJobEnd() {
+    EarlierRun getEarlierRun() {
+        return new EarlierRun(
+                totals.getLastPlanHash(), List.copyOf(totals.getLastStageEndSecondsList()));
+    }
+
+    void recordJobEnd(JobRun job) {
+        if (job.isCommitDecided) {
+            EarlierRun run = EarlierRun.describeJob(job);
+            totals.setLastPlanHash(run.planHash())
+                    .clearLastStageEndSeconds()
+                    .addAllLastStageEndSeconds(run.stageEndSeconds());
+        }
         classifyLosses(Long.MAX_VALUE);
         totals.setJobCount(totals.getJobCount() * DISCOUNT_PER_JOB + 1)
                 .setObservedSeconds(totals.getObservedSeconds() * DISCOUNT_PER_JOB)
