@@ -12,3 +12,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | Five unfinished jobs with 15 MiB of arguments each kept every new worker from registering (found by review). | All job starts went into one control message, which exceeded its limit. | Large job starts get a message each. | `ApiTest.startsJobsThatTogetherExceedTheMessageLimit` |
 | The store grew without bound (found by review). | Decision log entries and jars were never deleted. | The leader empties old entries, and deletes old generations of jars. | `MetadataStateTest.emptiesOldEntries*`, `deletesOnlyJars*` |
 | After a change of leader, a job with too few workers was `running` for up to 3 s (promise check, seeds 13 and 18). | No pass updates the stall reason while the leader waits for workers to register. | The report computes it during that wait. | `GroupFailureTest.reportsStallWhileNewLeaderWaitsForWorkers` |
+| A submission failed with status 500 while the leader's disk was full (promise check, seed 34). | The jar passes through a temporary file, whose errors were not classified. | Status 503, which clients repeat. | `ApiTest.asksForARetryWhileItsDiskFails` |

@@ -352,6 +352,26 @@ class ApiTest {
     }
 
     @Test
+    void asksForARetryWhileItsDiskFails() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        group.stopMember(0);
+        group.startAllMembers();
+        Path temporaryDirectory = group.getDataDirectory(0).resolve("temporary-jars");
+        Files.delete(temporaryDirectory);
+
+        for (var reply :
+                List.of(
+                        group.postJob(request),
+                        group.callLeader("PUT", "/v1/jars/" + request.getJarSha256()))) {
+            assertThat(reply.statusCode()).isEqualTo(503);
+            assertError(reply, "disk_failure", "temporary-jars");
+        }
+
+        Files.createDirectory(temporaryDirectory);
+        assertThat(group.postJob(request).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void storesPricesAndStatistics() throws Exception {
         RevocationStatistics statistics = RevocationStatistics.newBuilder().setJobCount(7).build();
         PriceChanged price = PriceChanged.newBuilder().setPrice(0.25).build();

@@ -20,7 +20,8 @@ public enum ErrorCode {
     LIMIT_EXCEEDED(413),
     INTERNAL_ERROR(500),
     NOT_LEADER(503),
-    STORE_UNREACHABLE(503);
+    STORE_UNREACHABLE(503),
+    DISK_FAILURE(503);
 
     private final int httpStatus;
 

@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -50,24 +51,45 @@ public final class JarRepository {
 
     /** Verifies {@code content} and uploads it, unless the store has the jar. */
     public void storeJar(long generation, String sha256, InputStream content) throws IOException {
-        Path file = Files.createTempFile(temporaryDirectory, "upload", ".jar");
+        useTemporaryFile(
+                file -> {
+                    MessageDigest digest = createDigest();
+                    try (OutputStream output =
+                            new DigestOutputStream(Files.newOutputStream(file), digest)) {
+                        content.transferTo(output);
+                    }
+                    String actualSha256 = HexFormat.of().formatHex(digest.digest());
+                    if (!actualSha256.equals(sha256)) {
+                        throw ErrorCode.BAD_JAR.createException(
+                                "the body has SHA-256 " + actualSha256 + "; expected " + sha256);
+                    }
+                    indexJar(sha256, file);
+                    if (!containsJar(generation, sha256)) {
+                        store.putFile(layout.getJarUri(generation, sha256), file);
+                    }
+                    return sha256;
+                });
+    }
+
+    @FunctionalInterface
+    private interface FileOperation<T> {
+        T useFile(Path file) throws IOException;
+    }
+
+    /** A fault of the local disk, such as a lack of space, is a reason to repeat the request. */
+    private <T> T useTemporaryFile(FileOperation<T> operation) throws IOException {
         try {
-            MessageDigest digest = createDigest();
-            try (OutputStream output =
-                    new DigestOutputStream(Files.newOutputStream(file), digest)) {
-                content.transferTo(output);
+            Path file = Files.createTempFile(temporaryDirectory, null, ".jar");
+            try {
+                return operation.useFile(file);
+            } finally {
+                Files.deleteIfExists(file);
             }
-            String actualSha256 = HexFormat.of().formatHex(digest.digest());
-            if (!actualSha256.equals(sha256)) {
-                throw ErrorCode.BAD_JAR.createException(
-                        "the body has SHA-256 " + actualSha256 + "; expected " + sha256);
-            }
-            indexJar(sha256, file);
-            if (!containsJar(generation, sha256)) {
-                store.putFile(layout.getJarUri(generation, sha256), file);
-            }
-        } finally {
-            Files.deleteIfExists(file);
+        } catch (RequestRefusedException | StorageException e) {
+            throw e;
+        } catch (IOException e) {
+            throw ErrorCode.DISK_FAILURE.createException(
+                    "the leader cannot write the jar to " + temporaryDirectory + ": " + e);
         }
     }
 
@@ -98,13 +120,12 @@ public final class JarRepository {
     void checkClass(long generation, String sha256, String className) throws IOException {
         Set<String> entryNames = findCachedEntryNames(sha256);
         if (entryNames == null) {
-            Path file = Files.createTempFile(temporaryDirectory, "download", ".jar");
-            try {
-                store.downloadFile(layout.getJarUri(generation, sha256), file);
-                entryNames = indexJar(sha256, file);
-            } finally {
-                Files.deleteIfExists(file);
-            }
+            entryNames =
+                    useTemporaryFile(
+                            file -> {
+                                store.downloadFile(layout.getJarUri(generation, sha256), file);
+                                return indexJar(sha256, file);
+                            });
         }
         if (!entryNames.contains(className.replace('.', '/') + ".class")) {
             throw ErrorCode.BAD_JAR.createException("the jar has no class '" + className + "'");
