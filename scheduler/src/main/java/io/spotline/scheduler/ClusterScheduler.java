@@ -6,6 +6,7 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
@@ -14,17 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The production {@link Scheduler}: routes events to its components and runs their passes. */
 public final class ClusterScheduler implements Scheduler {
     private static final long HOUSEKEEPING_INTERVAL_MICROS = 100_000;
     private static final long RETRY_INTERVAL_MICROS = 1_000_000;
-
-    /** A returning worker keeps the grace period open for its length divided by this. */
-    private static final int GRACE_EXTENSION_DIVISOR = 4;
-
-    /** A worker with this many transient failures in a row does not count as usable. */
-    private static final int FAILING_WORKER_THRESHOLD = 5;
 
     private final Map<Long, JobRun> jobsById = new LinkedHashMap<>();
     private final SchedulerConfig config;
@@ -35,6 +31,7 @@ public final class ClusterScheduler implements Scheduler {
     private final WorkerLifecycle lifecycle;
     private final FleetSizer sizer;
     private final Forecaster forecaster;
+    private final StallDetector stalls;
 
     /** Whether the records of earlier leaders have all been delivered. */
     private boolean hasStarted;
@@ -42,17 +39,11 @@ public final class ClusterScheduler implements Scheduler {
     /** Identifies this instance's statistics records among imported ones. */
     private long schedulerId;
 
-    /** The end of the wait for the previous leader's workers; 0 once it is over. */
-    private long graceEndMicros;
+    /** Null once the previous leader's workers are no longer awaited. */
+    private @Nullable RegistrationGrace grace;
 
-    private int awaitedWorkerCount;
+    private RevocationStatistics inheritedStatistics = RevocationStatistics.getDefaultInstance();
     private int recordedWorkerCount;
-
-    /** The workers that the previous leader had just lost when it last wrote statistics. */
-    private int inheritedLossCount;
-
-    private long lastRegistrationMicros;
-    private boolean isStoreReachable = true;
     private long nextHousekeepingMicros;
     private long nextRetryMicros;
     private long nextAccountingMicros;
@@ -66,6 +57,7 @@ public final class ClusterScheduler implements Scheduler {
         lifecycle = new WorkerLifecycle(jobsById, parts);
         sizer = new FleetSizer(config, jobsById, parts, lifecycle);
         forecaster = new Forecaster(config.autoscaling(), parts);
+        stalls = new StallDetector(config.minWorkerCount(), fleet, outbox);
     }
 
     @Override
@@ -88,10 +80,8 @@ public final class ClusterScheduler implements Scheduler {
                 }
             }
             case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
-            case SchedulerEvent.StoreReachabilityChanged(boolean reachable) -> {
-                isStoreReachable = reachable;
-                fleet.getWorkers().forEach(worker -> worker.reachesStore |= reachable);
-            }
+            case SchedulerEvent.StoreReachabilityChanged(boolean reachable) ->
+                    stalls.setStoreReachable(reachable);
         }
     }
 
@@ -108,8 +98,7 @@ public final class ClusterScheduler implements Scheduler {
             parts.estimator.resumeObservation(nowMicros);
             for (JobRun job : jobsById.values()) {
                 job.counters.setLeaderChangeCount(job.counters.getLeaderChangeCount() + 1);
-                awaitedWorkerCount = recordedWorkerCount;
-                graceEndMicros = nowMicros + config.registrationGraceMicros();
+                grace = new RegistrationGrace(config, inheritedStatistics, nowMicros);
             }
         }
     }
@@ -117,19 +106,12 @@ public final class ClusterScheduler implements Scheduler {
     private void registerWorker(Registration registration) {
         startLeading();
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
-        lastRegistrationMicros = outbox.getNowMicros();
+
         workerEvents.adoptInventory(worker, registration);
-        if (graceEndMicros == 0) {
+        if (grace == null) {
             subscribeAdoptedAttempts(worker);
-        } else if (registration.getLeaderEpoch() > 0
-                && registration.getLeaderEpoch() < config.leaderEpoch()) {
-            awaitedWorkerCount--;
-            // A large fleet can need longer than the grace period to register.
-            graceEndMicros =
-                    Math.max(
-                            graceEndMicros,
-                            outbox.getNowMicros()
-                                    + config.registrationGraceMicros() / GRACE_EXTENSION_DIVISOR);
+        } else {
+            grace.noteRegistration(registration, outbox.getNowMicros());
         }
     }
 
@@ -185,7 +167,7 @@ public final class ClusterScheduler implements Scheduler {
             parts.estimator.importStatistics(record.getStatistics());
             parts.bandwidth.setBytesPerSecond(record.getStatistics().getStoreBytesPerSecond());
             recordedWorkerCount = record.getStatistics().getWorkerCount();
-            inheritedLossCount = record.getStatistics().getRecentLossCount();
+            inheritedStatistics = record.getStatistics();
         } else if (job != null) {
             applyJobRecord(job, record);
         }
@@ -244,7 +226,9 @@ public final class ClusterScheduler implements Scheduler {
         JobStart start = job.createJobStart();
         fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
         parts.planner.requestEvaluation();
-        updateStallReason(job);
+        if (hasStarted) {
+            stalls.updateStallReason(job);
+        }
     }
 
     private void endJob(JobRun job) {
@@ -278,42 +262,23 @@ public final class ClusterScheduler implements Scheduler {
     public List<SchedulerCommand> schedule(long nowMicros) {
         advanceTime(nowMicros);
         startLeading();
-        if (graceEndMicros != 0 && isGracePeriodOver(nowMicros)) {
-            endGracePeriod();
+        if (grace != null && grace.isOver(nowMicros)) {
+            grace.recordLosses(parts.estimator, lifecycle, nowMicros);
+            grace = null;
+            fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
         }
-        if (graceEndMicros == 0) {
+        if (grace == null) {
             if (nowMicros >= nextHousekeepingMicros) {
                 nextHousekeepingMicros = nowMicros + HOUSEKEEPING_INTERVAL_MICROS;
                 runHousekeeping(nowMicros);
             }
+            // A burst can take the leader next, so losses are replicated at once.
             if (fleet.getWorkerCount() < recordedWorkerCount) {
-                proposeStatistics();
+                proposeAccounting();
             }
             runPass();
         }
         return outbox.drainCommands();
-    }
-
-    private boolean isGracePeriodOver(long nowMicros) {
-        // In the middle of a burst, workers that do not follow the others at once are probably
-        // gone.
-        boolean hasBurstTakenRest =
-                inheritedLossCount >= 2
-                        && 3 * fleet.getWorkerCount() >= awaitedWorkerCount
-                        && nowMicros - lastRegistrationMicros
-                                > config.registrationGraceMicros() / 10;
-        return awaitedWorkerCount <= 0 || nowMicros >= graceEndMicros || hasBurstTakenRest;
-    }
-
-    private void endGracePeriod() {
-        graceEndMicros = 0;
-        for (; inheritedLossCount > 0; inheritedLossCount--) {
-            parts.estimator.recordLoss(outbox.getNowMicros(), 0, "", false);
-        }
-        for (; awaitedWorkerCount > 0; awaitedWorkerCount--) {
-            lifecycle.recordRevocation(0, "", false, "a worker during the change of leader");
-        }
-        fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
     }
 
     private void runPass() {
@@ -321,9 +286,9 @@ public final class ClusterScheduler implements Scheduler {
         List<JobRun> activeJobs = new ArrayList<>();
         List<JobRun> runningJobs = new ArrayList<>();
         for (JobRun job : jobsById.values()) {
-            boolean hasEnoughWorkers = fleet.getWorkerCount() >= getMinWorkerCount(job);
+            boolean hasEnoughWorkers = stalls.hasEnoughWorkers(job);
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
-                updateStallReason(job);
+                stalls.updateStallReason(job);
             }
             parts.progress.proposeRecords(job);
             if (!job.isEnding) {
@@ -356,22 +321,26 @@ public final class ClusterScheduler implements Scheduler {
             nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
             parts.replicator.retryDeferredCopies();
         }
-        boolean isAccountingDue = nowMicros >= nextAccountingMicros && !jobsById.isEmpty();
+
         for (JobRun job : jobsById.values()) {
-            updateStallReason(job);
+            stalls.updateStallReason(job);
             parts.attempts.cancelUnneededAttempts(job);
             parts.accountant.sampleTimeline(job, HOUSEKEEPING_INTERVAL_MICROS / 1e6);
             forecaster.updateForecastIfDue(job);
-            if (isAccountingDue && !job.isEnding) {
-                parts.accountant.proposeAccounting(job);
-            }
         }
-        if (isAccountingDue) {
-            nextAccountingMicros = nowMicros + config.accountingIntervalMicros();
-        }
-        if (isAccountingDue || recordedWorkerCount != fleet.getWorkerCount()) {
+        if (!jobsById.isEmpty() && nowMicros >= nextAccountingMicros) {
+            proposeAccounting();
+        } else if (fleet.getWorkerCount() > recordedWorkerCount) {
             proposeStatistics();
         }
+    }
+
+    private void proposeAccounting() {
+        nextAccountingMicros = outbox.getNowMicros() + config.accountingIntervalMicros();
+        jobsById.values().stream()
+                .filter(job -> !job.isEnding)
+                .forEach(parts.accountant::proposeAccounting);
+        proposeStatistics();
     }
 
     private void proposeStatistics() {
@@ -388,46 +357,6 @@ public final class ClusterScheduler implements Scheduler {
                                                 parts.bandwidth.getBytesPerSecond())));
     }
 
-    private int getMinWorkerCount(JobRun job) {
-        int jobSetting = job.submission.getOptions().getMinWorkerCount();
-        return Math.max(1, jobSetting > 0 ? jobSetting : config.minWorkerCount());
-    }
-
-    private void updateStallReason(JobRun job) {
-        String reason = hasStarted ? findStallReason(job) : "";
-        if (reason.isEmpty() != job.stallReason.isEmpty()) {
-            outbox.logMessage(
-                    job.id, reason.isEmpty() ? "no longer stalled" : "stalled: " + reason);
-        }
-        job.stallReason = reason;
-    }
-
-    private String findStallReason(JobRun job) {
-        if (fleet.getWorkerCount() < getMinWorkerCount(job)) {
-            return fleet.getWorkerCount()
-                    + " workers are up, fewer than the minimum of "
-                    + getMinWorkerCount(job);
-        }
-        if (!isStoreReachable) {
-            return "the object store is unreachable";
-        }
-        boolean isBusy = false;
-        String reason = "";
-        for (WorkerState worker : fleet.getWorkers()) {
-            if (worker.failureCount >= FAILING_WORKER_THRESHOLD) {
-                reason = "every attempt fails: " + worker.lastFailure;
-            } else if (!worker.reachesStore && worker.load > 0) {
-                reason = "the object store is unreachable from the workers";
-            } else {
-                isBusy |= worker.load > 0;
-            }
-            if (isBusy) {
-                return "";
-            }
-        }
-        return job.completedStageCount == job.stages.size() ? "" : reason;
-    }
-
     @Override
     public Optional<JobReport> createJobReport(long jobId, long nowMicros) {
         advanceTime(nowMicros);
@@ -440,7 +369,7 @@ public final class ClusterScheduler implements Scheduler {
         }
         JobReport.Builder report = JobReports.createReport(job, nowMicros);
         // No pass updates the stall reason while a new leader waits for the workers.
-        String stallReason = !hasStarted || graceEndMicros != 0 ? findStallReason(job) : "";
+        String stallReason = !hasStarted || grace != null ? stalls.findStallReason(job) : "";
         if (!stallReason.isEmpty() && !job.isCommitDecided) {
             report.setState(JobStates.STALLED).setStallReason(stallReason);
         }

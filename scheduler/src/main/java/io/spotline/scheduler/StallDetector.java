@@ -1,0 +1,67 @@
+package io.spotline.scheduler;
+
+/** Decides whether a job is stalled, and why. */
+final class StallDetector {
+    /** A worker with this many transient failures in a row does not count as usable. */
+    private static final int FAILING_WORKER_THRESHOLD = 5;
+
+    private final int defaultMinWorkerCount;
+    private final Fleet fleet;
+    private final Outbox outbox;
+    private boolean isStoreReachable = true;
+
+    StallDetector(int defaultMinWorkerCount, Fleet fleet, Outbox outbox) {
+        this.defaultMinWorkerCount = defaultMinWorkerCount;
+        this.fleet = fleet;
+        this.outbox = outbox;
+    }
+
+    void setStoreReachable(boolean isReachable) {
+        isStoreReachable = isReachable;
+        fleet.getWorkers().forEach(worker -> worker.reachesStore |= isReachable);
+    }
+
+    boolean hasEnoughWorkers(JobRun job) {
+        return fleet.getWorkerCount() >= getMinWorkerCount(job);
+    }
+
+    private int getMinWorkerCount(JobRun job) {
+        int jobSetting = job.submission.getOptions().getMinWorkerCount();
+        return Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount);
+    }
+
+    void updateStallReason(JobRun job) {
+        String reason = findStallReason(job);
+        if (reason.isEmpty() != job.stallReason.isEmpty()) {
+            outbox.logMessage(
+                    job.id, reason.isEmpty() ? "no longer stalled" : "stalled: " + reason);
+        }
+        job.stallReason = reason;
+    }
+
+    String findStallReason(JobRun job) {
+        if (fleet.getWorkerCount() < getMinWorkerCount(job)) {
+            return fleet.getWorkerCount()
+                    + " workers are up, fewer than the minimum of "
+                    + getMinWorkerCount(job);
+        }
+        if (!isStoreReachable) {
+            return "the object store is unreachable";
+        }
+        boolean isBusy = false;
+        String reason = "";
+        for (WorkerState worker : fleet.getWorkers()) {
+            if (worker.failureCount >= FAILING_WORKER_THRESHOLD) {
+                reason = "every attempt fails: " + worker.lastFailure;
+            } else if (!worker.reachesStore && worker.load > 0) {
+                reason = "the object store is unreachable from the workers";
+            } else {
+                isBusy |= worker.load > 0;
+            }
+            if (isBusy) {
+                return "";
+            }
+        }
+        return job.completedStageCount == job.stages.size() ? "" : reason;
+    }
+}
