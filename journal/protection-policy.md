@@ -123,3 +123,13 @@ after five nights. Letting its weight fade too gave 127 TB, and costs on `crash`
 (4 other seeds).
 
 Worker age and price are not used. Neither was tried.
+
+## A checkpoint that started a cascade
+
+One of 120 `crash` nights (`shared`, seed 1013) did not finish simulating. Its burst left a few holes in a stage whose checkpoint was
+pending. The upload demanded them, and the stages behind had rightly been left unrepaired, so the rebuild went back to the input and
+took the fleet for 50 simulated minutes, although the job needed none of it. Such a checkpoint is now suspended unless its inputs
+are intact.
+
+The same night showed the first stage being checkpointed for an hour, though restoring it takes as long as reading the input again.
+A checkpoint now has to protect 1.2 times its upload time.

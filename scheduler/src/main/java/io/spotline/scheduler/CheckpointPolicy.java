@@ -10,7 +10,10 @@ final class CheckpointPolicy {
     private static final double TOTAL_LOSS_SHARE = 0.1;
 
     /** A pending checkpoint is suspended if its upload needs this multiple of the work it saves. */
-    private static final double SUSPENSION_FACTOR = 1.5;
+    private static final double SUSPENSION_FACTOR = 0.9;
+
+    /** A checkpoint that restores no faster than its stage recomputes only occupies the store. */
+    private static final double MIN_WORK_PER_STORE_SECOND = 1.2;
 
     private static final int MAX_BYPASS_STAGES = 16;
 
@@ -85,20 +88,10 @@ final class CheckpointPolicy {
         for (StageRun stage : transfers.getPendingStages(job)) {
             boolean isTooSlow =
                     estimateStoreSeconds(stage, model)
-                            > SUSPENSION_FACTOR
-                                    * Math.min(stage.risk.unsavedSeconds, model.remainingSeconds());
-            // Outside the frontier, finishing would need rebuilds that nothing else needs.
-            boolean isTooDamaged =
-                    !stage.isFrontier()
-                            && stage.missingIndexes.stream()
-                                                    .filter(
-                                                            index ->
-                                                                    stage.partitions.get(index)
-                                                                                    .objectId
-                                                                            == 0)
-                                                    .count()
-                                            * 10
-                                    > stage.partitions.size();
+                            > Math.min(
+                                    SUSPENSION_FACTOR * stage.risk.unsavedSeconds,
+                                    1.5 * model.remainingSeconds());
+            boolean isTooDamaged = isTooDamaged(stage);
             if (!isTooSlow && !isTooDamaged) {
                 return;
             }
@@ -155,7 +148,10 @@ final class CheckpointPolicy {
                         + model.computeHoleRate(stage, copyCount) * lossGainSeconds;
         double lossRate = Math.max(gainRate, 1e-12) / protectedSeconds;
         double costSeconds = model.estimateUploadCostSeconds(stage);
-        double intervalSeconds = Math.max(Math.sqrt(2 * costSeconds / lossRate), storeSeconds);
+        double intervalSeconds =
+                Math.max(
+                        Math.sqrt(2 * costSeconds / lossRate),
+                        MIN_WORK_PER_STORE_SECOND * storeSeconds);
         double gainSeconds =
                 Math.max(gainRate, 0)
                                 * Math.min(
