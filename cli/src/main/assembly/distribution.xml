@@ -1,5 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- An installation: bin/ and lib/. The examples jar is a job jar, so it is not on the class path. -->
+<!-- An installation: bin/, lib/, the job template and a Maven repository with the API.
+     The examples jar is a job jar, so it is not on the class path. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
   <formats>
@@ -21,7 +22,46 @@
       <outputDirectory>lib</outputDirectory>
       <destName>spotline.jar</destName>
     </file>
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-parent/${project.version}</outputDirectory>
+      <destName>spotline-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../api/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-api/${project.version}</outputDirectory>
+      <destName>spotline-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../genomics/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-genomics/${project.version}</outputDirectory>
+      <destName>spotline-genomics-${project.version}.pom</destName>
+    </file>
   </files>
+  <fileSets>
+    <fileSet>
+      <directory>../template</directory>
+      <outputDirectory>template</outputDirectory>
+      <useDefaultExcludes>false</useDefaultExcludes>
+      <excludes>
+        <exclude>target/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../api/target</directory>
+      <outputDirectory>maven/io/spotline/spotline-api/${project.version}</outputDirectory>
+      <includes>
+        <include>spotline-api-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../genomics/target</directory>
+      <outputDirectory>maven/io/spotline/spotline-genomics/${project.version}</outputDirectory>
+      <includes>
+        <include>spotline-genomics-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+  </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

@@ -94,9 +94,10 @@ final class Accountant {
         JobReport.Builder summary = JobReports.createSummary(job, outbox.getNowMicros());
         // The per-stage counts that no other record holds.
         for (StageRun stage : job.stages) {
-            if (stage.rebuiltCount + stage.restoredCount > 0) {
+            if (stage.rebuiltCount + stage.restoredCount > 0 || stage.storeWaitShare > 0) {
                 summary.addStagesBuilder()
                         .setStageIndex(stage.index)
+                        .setStoreWaitShare(stage.storeWaitShare)
                         .setRebuiltTaskCount(stage.rebuiltCount)
                         .setRestoredTaskCount(stage.restoredCount);
             }
@@ -116,6 +117,7 @@ final class Accountant {
         job.inheritedBillingMicros = timeMicros;
         for (StageReport report : record.getStagesList()) {
             StageRun stage = job.stages.get(report.getStageIndex());
+            stage.storeWaitShare = report.getStoreWaitShare();
             stage.rebuiltCount = report.getRebuiltTaskCount();
             stage.restoredCount = report.getRestoredTaskCount();
         }

@@ -68,6 +68,7 @@ final class CopyPolicy {
                                 MAX_DISK_SHARE
                                         * diskBudgetBytes
                                         / (1 + stage.estimateStoredBytes()));
+        maxCopyCount = Math.min(maxCopyCount, stage.risk.copyCountLimit);
         int currentCount = stage.risk.chosenCopyCount;
         int bestCount = 1;
         double unprotectedSeconds = estimateCostSeconds(stage, model, 1);
@@ -80,6 +81,7 @@ final class CopyPolicy {
             }
         }
         if (currentCount == 0
+                || currentCount > stage.risk.copyCountLimit
                 || (bestCount != currentCount
                         && bestSeconds
                                 < (1 - MIN_GAIN_SHARE)

@@ -65,7 +65,13 @@ final class FleetSizer {
         JobRun job = jobsById.get(result.getPartition().getKey().getJobId());
         Partition task = job == null ? null : job.findPartition(result.getPartition().getKey());
         if (task != null && task.stage.sourceBytes > 0) {
-            task.stage.storeWaitMicros += result.getStoreWaitMicros();
+            double share =
+                    Math.min(
+                            1,
+                            (double) result.getStoreWaitMicros()
+                                    / Math.max(1, result.getPartition().getComputeMicros()));
+            StageRun stage = task.stage;
+            stage.storeWaitShare += (share - stage.storeWaitShare) / Math.max(1, stage.resultCount);
             if (inputPhase != null) {
                 inputPhase.addFinishedTask(
                         task,
@@ -107,8 +113,12 @@ final class FleetSizer {
         int minCount = config.minWorkerCount();
         long readingJobsWidth = 0;
         long otherTaskCount = 0;
+        double frontierBytes = 0;
         for (JobRun job : jobsById.values()) {
             minCount = Math.max(minCount, job.submission.getOptions().getMinWorkerCount());
+            for (StageRun stage : job.frontierStages) {
+                frontierBytes += stage.estimateStoredBytes() * DiskDemand.getCopyCount(stage);
+            }
             int previousReadingCount = readingStages.size();
             long widestTaskCount = 0;
             long readingTaskCount = 0;
@@ -131,6 +141,14 @@ final class FleetSizer {
                 otherTaskCount += width;
             }
         }
+        minCount =
+                Math.max(
+                        minCount,
+                        limitCount(
+                                (long)
+                                        Math.ceil(
+                                                DiskDemand.computeWorkerCount(
+                                                        fleet, frontierBytes))));
         int readingCount =
                 updateInputPhase(nowSeconds, readingStages, countWorkers(readingJobsWidth));
         return Math.max(
@@ -173,6 +191,11 @@ final class FleetSizer {
         InputPhase.LimitChange change =
                 inputPhase.updateLimit(nowSeconds, stages, activeCount, fullCount);
         int count = Math.min(inputPhase.getWorkerLimit(), fullCount);
+        boolean isFleetReduced = config.autoscaling().isEnabled() && count < fullCount;
+        for (StageRun stage : stages) {
+            stage.risk.copyCountLimit =
+                    isFleetReduced ? DiskDemand.MAX_COPY_COUNT : Integer.MAX_VALUE;
+        }
         if (change != null) {
             if (count < previousCount) {
                 decreaseSeconds = nowSeconds;

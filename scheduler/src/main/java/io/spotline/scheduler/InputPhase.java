@@ -19,9 +19,6 @@ final class InputPhase {
     /** The workers that stay must serve the phase's whole output to the regrown fleet. */
     private static final double MIN_FLEET_SHARE = 0.125;
 
-    /** The disk share within which {@link CopyPolicy} keeps a stage's copy count. */
-    private static final double MAX_DISK_SHARE = 0.3;
-
     /** The limit falls only to less than this share of the workers that are up. */
     private static final double MAX_SHRINK_SHARE = 0.7;
 
@@ -39,6 +36,7 @@ final class InputPhase {
 
     private double windowStartSeconds;
     private long windowBytes;
+    private double readBytes;
 
     /** The throughput of the last window, and its mean over the recent ones. */
     private double lastBytesPerSecond;
@@ -56,6 +54,10 @@ final class InputPhase {
     private double waitSeconds;
 
     private int workerLimit;
+
+    /** The limit under which the throughput fell; 0 if it has not. */
+    private int interruptedLimit;
+
     private double limitChangeSeconds;
     private boolean allowsShrinking = true;
 
@@ -81,6 +83,7 @@ final class InputPhase {
 
     void addReadBytes(long byteCount) {
         windowBytes += byteCount;
+        readBytes += (double) byteCount;
     }
 
     void addFinishedTask(Partition task, long computeMicros, long storeWaitMicros) {
@@ -116,7 +119,7 @@ final class InputPhase {
                             * busySlotCount
                             * fleet.getWorkerCount()
                             / fleet.getSlotCount();
-            diskCount = computeDiskWorkerCount(stages, remainingBytes);
+            diskCount = computeDiskWorkerCount(stages);
         }
         double requiredCount = Math.max(Math.max(cpuCount, diskCount), MIN_FLEET_SHARE * fullCount);
 
@@ -124,15 +127,20 @@ final class InputPhase {
         String reason;
         if (remainingSeconds < GROWTH_LEAD_FACTOR * startupSeconds) {
             allowsShrinking = false;
+            interruptedLimit = 0;
             newLimit = fullCount;
             reason = "the input is nearly read, and new workers need time to start";
-        } else if (lastBytesPerSecond < MIN_THROUGHPUT_SHARE * referenceBytesPerSecond
-                && (allowsShrinking || isSettled)) {
+        } else if (lastBytesPerSecond < MIN_THROUGHPUT_SHARE * referenceBytesPerSecond) {
             // Each request has its own limit, or the store has slowed down.
             allowsShrinking = false;
-            newLimit =
-                    CPU_HEADROOM_FACTOR * currentLimit * referenceBytesPerSecond / bytesPerSecond;
+            interruptedLimit = currentLimit < fullCount ? currentLimit : interruptedLimit;
+            newLimit = fullCount;
             reason = "the input's throughput has fallen with fewer workers";
+        } else if (interruptedLimit > 0 && activeCount <= interruptedLimit) {
+            allowsShrinking = true;
+            newLimit = interruptedLimit;
+            interruptedLimit = 0;
+            reason = "the input's throughput has recovered without new workers";
         } else if (requiredCount > currentLimit) {
             newLimit = LIMIT_MARGIN_FACTOR * requiredCount;
             reason = "the input needs more " + (cpuCount > diskCount ? "CPU" : "disk space");
@@ -175,28 +183,31 @@ final class InputPhase {
         }
     }
 
-    /** Running tasks count as half read. */
+    /** Counts the bytes that belong to no finished task as read, up to the running tasks' size. */
     private double estimateRemainingBytes(List<StageRun> stages) {
-        double byteCount = 0;
+        double unfinishedBytes = 0;
+        double runningBytes = 0;
         for (StageRun stage : stages) {
             double runningCount = Math.min(stage.attempts.size(), fleet.getSlotCount());
-            double doneShare =
-                    stage.getFinishedShare() + runningCount / 2 / stage.partitions.size();
-            byteCount += stage.sourceBytes * Math.max(0, 1 - doneShare);
+            unfinishedBytes += stage.sourceBytes * (1 - stage.getFinishedShare());
+            runningBytes += stage.sourceBytes * runningCount / stage.partitions.size();
         }
-        return byteCount;
+        return Math.max(
+                0, unfinishedBytes - Math.clamp(readBytes - finishedBytes, 0, runningBytes));
     }
 
     /** Returns the number of workers whose disks hold all data at the end of the phase. */
-    private double computeDiskWorkerCount(List<StageRun> stages, double remainingBytes) {
-        double budgetBytes = 0;
+    private double computeDiskWorkerCount(List<StageRun> stages) {
         double byteCount = 0;
-        for (WorkerState worker : fleet.getWorkers()) {
-            budgetBytes += (double) worker.diskBudgetBytes;
-            byteCount += worker.isDraining ? 0 : (double) worker.storedBytes;
+        for (JobRun job : stages.stream().map(stage -> stage.job).distinct().toList()) {
+            for (StageRun stage : job.retainedStages) {
+                byteCount +=
+                        DiskDemand.getCopyCount(stage)
+                                * (stages.contains(stage)
+                                        ? stage.sourceBytes * (storedBytes / finishedBytes)
+                                        : stage.estimateStoredBytes());
+            }
         }
-        int copyCount = stages.stream().mapToInt(stage -> stage.copyCount).max().orElse(1);
-        byteCount += remainingBytes * storedBytes / finishedBytes * Math.max(1, copyCount);
-        return byteCount / (MAX_DISK_SHARE * budgetBytes / fleet.getWorkerCount());
+        return DiskDemand.computeWorkerCount(fleet, byteCount);
     }
 }

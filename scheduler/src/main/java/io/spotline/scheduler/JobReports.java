@@ -56,6 +56,7 @@ final class JobReports {
                         .setRunningTaskCount(stage.attempts.size())
                         .setRebuiltTaskCount(stage.rebuiltCount)
                         .setRestoredTaskCount(stage.restoredCount)
+                        .setStoreWaitShare(stage.storeWaitShare)
                         .setRawBytes((double) stage.rawBytes)
                         .setStoredBytes((double) stage.storedBytes)
                         .setSpilledBytes((double) stage.spilledBytes)

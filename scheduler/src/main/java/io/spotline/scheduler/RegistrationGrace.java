@@ -44,6 +44,10 @@ final class RegistrationGrace {
     }
 
     boolean isOver(long nowMicros) {
+        if (config.autoscaling().isEnabled()) {
+            // The recorded worker count lags behind a growing fleet.
+            return nowMicros >= endMicros;
+        }
         // In the middle of a burst, workers that do not follow the others at once are probably
         // gone.
         boolean hasBurstTakenRest =

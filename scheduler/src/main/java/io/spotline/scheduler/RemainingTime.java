@@ -89,7 +89,7 @@ record RemainingTime(double inputSeconds, double otherSeconds) {
             double seconds = stageSeconds[index] * (1 - progress) / progress;
             if (stage.sourceBytes > 0) {
                 inputSeconds += seconds;
-                double cpuSeconds = Math.max(0, stage.computeMicros - stage.storeWaitMicros) / 1e6;
+                double cpuSeconds = (1 - stage.storeWaitShare) * stage.computeMicros / 1e6;
                 sampleSeconds += cpuSeconds / Math.min(slotCount, stage.partitions.size());
                 sampleStageCount += stage.getFinishedShare();
             } else {

@@ -5,6 +5,9 @@ final class StageRisk {
     /** The copy count that was chosen while the stage was in the frontier; 0 before that. */
     int chosenCopyCount;
 
+    /** Lowered while a small fleet has to hold the stage. */
+    int copyCountLimit = Integer.MAX_VALUE;
+
     /** The expected delay if the stage is read after a burst, and after a single loss. */
     double burstDelaySeconds;
 

@@ -48,10 +48,12 @@ final class StageRun {
     long storedBytes;
     long computeMicros;
     long maxTaskMicros;
-    long storeWaitMicros;
     long spilledBytes;
     int rebuiltCount;
     int restoredCount;
+
+    /** The share of its slot time in which the mean task waited for the store. */
+    double storeWaitShare;
 
     // Lineage.
     /** The number of consumers that wait for every partition. */

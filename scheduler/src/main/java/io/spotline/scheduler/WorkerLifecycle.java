@@ -138,8 +138,20 @@ final class WorkerLifecycle {
 
     /** Lets draining workers exit, and so stop being billed, once nothing depends on them. */
     void releaseDrainedWorkers() {
+        // Until a sink has completed, a new leader learns of its part files only from their
+        // writers.
+        boolean hasUnrecordedParts =
+                !fleet.getDrainingWorkers().isEmpty()
+                        && jobsById.values().stream()
+                                .flatMap(job -> job.stages.stream())
+                                .anyMatch(
+                                        stage ->
+                                                stage.isSink()
+                                                        && stage.resultCount > 0
+                                                        && !stage.isCompleted);
         for (WorkerState worker : List.copyOf(fleet.getDrainingWorkers())) {
             if (worker.attemptsById.isEmpty()
+                    && !(worker.isRetiring && hasUnrecordedParts)
                     && !parts.checkpoints.isTransferring(worker)
                     && worker.partitions.stream()
                             .allMatch(

@@ -161,4 +161,9 @@ public final class LocalFiles {
     private static boolean isBelowFile(Path path) {
         return !Files.isDirectory(findExistingAncestor(path));
     }
+
+    public static boolean isAbsentOrEmpty(Path directory) throws IOException {
+        return !Files.exists(directory)
+                || (Files.isDirectory(directory) && listChildren(directory).isEmpty());
+    }
 }

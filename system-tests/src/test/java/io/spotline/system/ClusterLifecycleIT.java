@@ -3,11 +3,14 @@ package io.spotline.system;
 import static io.spotline.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
+import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.examples.WordCount;
 import io.spotline.storage.LocalFiles;
 import io.spotline.system.Launcher.RunningCommand;
+import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SleepingJob;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +65,53 @@ class ClusterLifecycleIT {
         launcher.checkCommand("get", jobId, "output");
         assertThat(TestFiles.concatenateParts(directory.resolve("output")))
                 .isEqualTo("b\t2\na\t1\n");
+    }
+
+    @Test
+    void autoscalerFollowsUsableWorkerCountAndStatusWarnsOfDeadline() throws Exception {
+        launcher.checkCommand(
+                "cluster",
+                "up",
+                "--workers=2",
+                "--cores=1",
+                "--coordinator-count=1",
+                "--autoscale");
+        LocalCluster cluster = LocalCluster.attachCluster(directory.resolve("cluster"));
+        Path control = Files.createDirectory(directory.resolve("control"));
+        Path gate = Files.createFile(control.resolve("hold-1"));
+        try (ApiClient client = cluster.createClient(Conditions.TIMEOUT)) {
+            Conditions.waitUntil(
+                    "an idle worker is released",
+                    () -> client.getClusterStatus().getWorkersCount() == 1);
+            assertThat(client.getClusterStatus().getUsableWorkerCount()).isEqualTo(1);
+
+            launcher.checkCommand(
+                    "submit",
+                    TestFiles.createJobsJar(directory),
+                    GatedJob.class.getName(),
+                    "--arg=control=" + control,
+                    "--output=totals",
+                    "--deadline=1s",
+                    "--max-bill-ratio=0.33");
+
+            Conditions.waitUntil(
+                    "a worker is started", () -> client.getClusterStatus().getWorkersCount() == 2);
+        }
+        Conditions.waitUntil(
+                "the status warns",
+                () ->
+                        launcher.checkCommand("status")
+                                .output()
+                                .contains("warning: the deadline of 1.0 s has passed"));
+        assertThat(launcher.checkCommand("status").output())
+                .contains(
+                        "forecast (extrapolated)",
+                        "warning: the maximum bill ratio of 0.330 is at risk");
+        Files.delete(gate);
+        JsonObject report = launcher.checkCommand("status", "--wait", "--json").parseJson();
+        assertThat(report.get("revocation_count").getAsInt()).isZero();
+        assertThat(TestFiles.concatenateParts(directory.resolve("totals")))
+                .isEqualTo(GatedJob.computeExpectedOutput());
     }
 
     @Test

@@ -16,6 +16,15 @@ public final class Installation {
         return getHome().resolve("lib/spotline-examples.jar");
     }
 
+    public static Path getJobTemplate() {
+        return getHome().resolve("template");
+    }
+
+    /** Returns a Maven repository with the artifacts that jobs compile against. */
+    public static Path getMavenRepository() {
+        return getHome().resolve("maven");
+    }
+
     private static Path getHome() {
         String home = System.getProperty(HOME_PROPERTY);
         if (home == null) {

@@ -4,8 +4,10 @@ import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.ClusterConfig;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.cluster.TraceRun;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.option.Converters;
+import io.spotline.cli.option.HtmlReportOption;
 import io.spotline.cli.option.OutputOptions;
 import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.TemporaryClusterOptions;
@@ -14,7 +16,9 @@ import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
+import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
@@ -36,6 +40,21 @@ final class RunCommand implements Callable<Integer> {
             description = "Default: enough to use every core.")
     private @Nullable Integer workerCount;
 
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description =
+                    "Replays these faults from the submission on; see 'spotline trace'. Default: none.")
+    private @Nullable Path tracePath;
+
+    @Option(
+            names = "--time-scale",
+            paramLabel = "S",
+            converter = Converters.PositiveNumber.class,
+            description = "Divides the trace's times and the workers' notice. Default: 1.")
+    private double timeScale = 1;
+
+    @Mixin private HtmlReportOption htmlReport = new HtmlReportOption();
     @Mixin private WorkerOptions workerOptions = new WorkerOptions();
     @Mixin private TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
     @Mixin private WaitOptions waitOptions = new WaitOptions();
@@ -55,19 +74,30 @@ final class RunCommand implements Callable<Integer> {
                     "--min-workers=%d exceeds --workers=%d, so the job would never start"
                             .formatted(minWorkerCount, count));
         }
+        Trace trace = tracePath == null ? Trace.EMPTY : Trace.readTrace(tracePath);
+        htmlReport.prepareOutput();
+        // A trace can kill the leader.
         ClusterConfig config =
-                workerOptions.createConfig(0, count).setCoordinatorCount(1).useDirectoryStore();
+                workerOptions
+                        .createConfig(0, count)
+                        .setCoordinatorCount(tracePath == null ? 1 : 3)
+                        .scaleNotice(timeScale)
+                        .useDirectoryStore();
         try (LocalCluster cluster = clusterOptions.createCluster(config);
                 ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
             cluster.startProcesses(config);
-            JobReport report = submission.submitJob(client);
-            if (!StorageUris.isS3Uri(report.getOutputUri())) {
-                long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
-                cluster.deleteOnClose(
-                        StorageUris.getPath(
-                                OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));
+            JobReport report;
+            try (TraceRun run = new TraceRun(cluster, client, trace, timeScale)) {
+                report = run.submitJob(submission);
+                if (!StorageUris.isS3Uri(report.getOutputUri())) {
+                    long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
+                    cluster.deleteOnClose(
+                            StorageUris.getPath(
+                                    OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));
+                }
+                report = waitOptions.awaitJob(client, report.getJobId());
             }
-            report = waitOptions.awaitJob(client, report.getJobId());
+            htmlReport.writeReport(report);
             output.printResult(report, JobFormats.formatSummary(report));
             return WaitOptions.getExitCode(report).getNumber();
         }

@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         abbreviateSynopsis = true,
         subcommands = {
             DemoCommand.class,
+            NewCommand.class,
             RunCommand.class,
             ClusterCommand.class,
             SubmitCommand.class,
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             SimulateCommand.class,
             SimulateSweepCommand.class,
             LoadTestCommand.class,
+            CompletionCommand.class,
             TrainCommand.class
         })
 public final class SpotlineCommand {

@@ -7,8 +7,8 @@ import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.ClusterConfig;
 import io.spotline.cli.cluster.Installation;
-import io.spotline.cli.cluster.LocalChaosTarget;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.cluster.TraceRun;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.Table;
@@ -25,8 +25,6 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputReader;
-import io.spotline.testbed.chaos.ChaosDriver;
-import io.spotline.testbed.chaos.ReplayConfig;
 import io.spotline.testbed.trace.Trace;
 import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceGenerator;
@@ -35,7 +33,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -146,20 +143,13 @@ final class DemoRun {
         if (history.isPresent()) {
             client.setStatistics(history.get());
         }
-        client.uploadJar(submission.jar(), submission.request().getJarSha256());
-        ReplayConfig replay = new ReplayConfig(timeScale, 0, workerCount, true);
-        var target = new LocalChaosTarget(cluster, client);
-        try (var driver = new ChaosDriver(trace, replay, target, cluster.getFaultLogFile())) {
-            driver.setInitialPrices();
-            JobReport submitted = client.submitJob(submission.request());
-            // The trace and the wall time share their origin.
-            driver.startReplay(
-                    Instant.ofEpochMilli((long) (submitted.getSubmittedEpochSeconds() * 1e3)));
+        try (TraceRun run = new TraceRun(cluster, client, trace, timeScale)) {
+            JobReport submitted = run.submitJob(submission);
             JobReport report = options.waitOptions.awaitJob(client, submitted.getJobId());
             extraFields.addProperty("worker_count", workerCount);
             extraFields.addProperty("cores_per_worker", options.workerOptions.getCoreCount());
             extraFields.addProperty("time_scale", timeScale);
-            extraFields.addProperty("failed_fault_count", driver.getFailedStepCount());
+            extraFields.addProperty("failed_fault_count", run.getFailedStepCount());
             return report;
         }
     }
@@ -271,10 +261,7 @@ final class DemoRun {
 
     private void checkOutputDirectory() throws IOException {
         Path directory = options.outputDirectory;
-        if (directory != null
-                && Files.exists(directory)
-                && !(Files.isDirectory(directory)
-                        && LocalFiles.listChildren(directory).isEmpty())) {
+        if (directory != null && !LocalFiles.isAbsentOrEmpty(directory)) {
             throw new CommandException(
                     ExitCode.REFUSED, "--output=" + directory + " is not an empty directory");
         }

@@ -134,6 +134,7 @@ const STAGE_COLUMNS = [
   ["Stored", (stage) => formatBytes(stage.stored_bytes), "number"],
   ["Spilled", (stage) => formatBytes(stage.spilled_bytes), "number"],
   ["Compute", (stage) => formatDuration(stage.compute_seconds), "number"],
+  ["Store wait", (stage) => (stage.source_bytes > 0 ? formatShare(stage.store_wait_share, 1) : ""), "number"],
   [
     "Slowest task",
     ({ max_task_seconds: maximum, ...stage }) =>

@@ -40,9 +40,7 @@ final class MetadataLog {
             statistics = record.getStatistics();
         }
         retainedRecords.removeIf(retainedRecord -> isSuperseded(retainedRecord, record));
-        if (!record.hasJobEnded()) {
-            retainedRecords.add(record);
-        }
+        retainedRecords.add(record);
         return true;
     }
 

@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PriceChanged;
@@ -79,7 +80,17 @@ final class SimulatedCluster {
 
     SimulatedJob submitJob(
             double timeSeconds, JobProfile profile, PolicyKind policy, int minWorkerCount) {
-        SimulatedJob job = new SimulatedJob(jobs.size() + 1L, profile, policy, minWorkerCount);
+        return submitJob(
+                timeSeconds,
+                profile,
+                JobOptions.newBuilder()
+                        .setPolicy(policy.getName())
+                        .setMinWorkerCount(minWorkerCount)
+                        .build());
+    }
+
+    SimulatedJob submitJob(double timeSeconds, JobProfile profile, JobOptions options) {
+        SimulatedJob job = new SimulatedJob(jobs.size() + 1L, profile, options);
         jobs.add(job);
         unfinishedJobCount++;
         MetadataRecord.Builder record =

@@ -1,9 +1,9 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
-import io.spotline.scheduler.PolicyKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class SimulatedJob {
     /** Whether a task has failed permanently or has produced two different digests. */
     boolean hasFailureCause;
 
-    SimulatedJob(long jobId, JobProfile profile, PolicyKind policy, int minWorkerCount) {
+    SimulatedJob(long jobId, JobProfile profile, JobOptions options) {
         this.jobId = jobId;
         String idText = Identifiers.formatId(jobId);
         JobSubmitted.Builder builder = JobSubmitted.newBuilder().setIdempotencyKey(idText);
@@ -31,7 +31,7 @@ final class SimulatedJob {
                 .setFingerprint(idText)
                 .setOutputUri("s3://store/output/" + idText)
                 .setCheckpointUri("s3://store/checkpoints/" + idText);
-        builder.getOptionsBuilder().setPolicy(policy.getName()).setMinWorkerCount(minWorkerCount);
+        builder.setOptions(options);
         for (StageProfile stage : profile.stages()) {
             builder.getGraphBuilder().setFingerprint(idText).addStages(stage.createStage());
             stages.add(new SimulatedStage(this, stages.size(), stage));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +59,13 @@ final class RandomSchedule {
     private final double timeLimitSeconds;
 
     RandomSchedule(long seed, Function<SchedulerConfig, Scheduler> schedulerFactory) {
+        this(seed, schedulerFactory, UnaryOperator.identity());
+    }
+
+    RandomSchedule(
+            long seed,
+            Function<SchedulerConfig, Scheduler> schedulerFactory,
+            UnaryOperator<FleetProfile> fleetChange) {
         random = new SplittableRandom(seed);
         List<JobProfile> profiles =
                 Stream.generate(() -> RandomJobs.generateJob(random))
@@ -65,7 +73,7 @@ final class RandomSchedule {
                         .toList();
         List<StageProfile> stages =
                 profiles.stream().flatMap(job -> job.stages().stream()).toList();
-        Scenario scenario = generateScenario(profiles.getFirst(), stages);
+        Scenario scenario = generateScenario(profiles.getFirst(), stages, fleetChange);
         boolean hasPrivateTables = scenario.control().messageSeconds() > 0 || random.nextBoolean();
         cluster = new SimulatedCluster(scenario, hasPrivateTables, schedulerFactory);
         int workerCount = scenario.fleet().workerCount();
@@ -111,7 +119,8 @@ final class RandomSchedule {
         }
     }
 
-    private Scenario generateScenario(JobProfile job, List<StageProfile> stages) {
+    private Scenario generateScenario(
+            JobProfile job, List<StageProfile> stages, UnaryOperator<FleetProfile> fleetChange) {
         int workerCount = random.nextInt(1, random.nextInt(8) == 0 ? 40 : 13);
         double storedBytes = stages.stream().mapToDouble(StageProfile::storedBytes).sum();
         FleetProfile fleet =
@@ -141,7 +150,7 @@ final class RandomSchedule {
                         random.nextBoolean() ? 0.05 : 10,
                         random.nextDouble(0.2, 1),
                         5);
-        return Scenario.createBaseline(job, fleet, store, control, 0)
+        return Scenario.createBaseline(job, fleetChange.apply(fleet), store, control, 0)
                 .withNight(
                         PolicyKind.ADAPTIVE,
                         Trace.EMPTY,

@@ -3,8 +3,10 @@ package io.spotline.testbed.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.scheduler.ClusterScheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,9 +21,19 @@ class RandomScheduleTest {
 
     @Test
     void keepsPromisesUnderRandomFaults() {
+        runSchedules(UnaryOperator.identity());
+    }
+
+    @Test
+    void keepsPromisesWhileReleasingWorkers() {
+        runSchedules(fleet -> fleet.withAutoscaling(Duration.ofSeconds(4)));
+    }
+
+    private static void runSchedules(UnaryOperator<FleetProfile> fleetChange) {
         Long debugSeed = Long.getLong("spotline.seed");
         if (debugSeed != null) {
-            RandomSchedule schedule = new RandomSchedule(debugSeed, ClusterScheduler::new);
+            RandomSchedule schedule =
+                    new RandomSchedule(debugSeed, ClusterScheduler::new, fleetChange);
             schedule.cluster.timeline.includesMessages = true;
             schedule.cluster.timeline.startOutput(System.out::println, 10);
             schedule.runSchedule();
@@ -30,7 +42,7 @@ class RandomScheduleTest {
         List<String> failures =
                 LongStream.range(0, Integer.getInteger("spotline.seedCount", DEFAULT_SEED_COUNT))
                         .parallel()
-                        .mapToObj(RandomScheduleTest::findFailure)
+                        .mapToObj(seed -> findFailure(seed, fleetChange))
                         .flatMap(Optional::stream)
                         .toList();
         assertThat(failures)
@@ -43,8 +55,8 @@ class RandomScheduleTest {
                 .isEmpty();
     }
 
-    static Optional<String> findFailure(long seed) {
-        RandomSchedule schedule = new RandomSchedule(seed, ClusterScheduler::new);
+    static Optional<String> findFailure(long seed, UnaryOperator<FleetProfile> fleetChange) {
+        RandomSchedule schedule = new RandomSchedule(seed, ClusterScheduler::new, fleetChange);
         try {
             schedule.runSchedule();
             return Optional.empty();

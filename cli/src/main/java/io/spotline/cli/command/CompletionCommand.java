@@ -1,0 +1,18 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.ExitCode;
+import io.spotline.cli.Main;
+import java.util.concurrent.Callable;
+import picocli.AutoComplete;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "completion",
+        description = "Prints a completion script for Bash: source <(spotline completion)")
+final class CompletionCommand implements Callable<Integer> {
+    @Override
+    public Integer call() {
+        System.out.print(AutoComplete.bash("spotline", Main.createCommandLine()));
+        return ExitCode.SUCCESS.getNumber();
+    }
+}

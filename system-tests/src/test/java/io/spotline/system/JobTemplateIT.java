@@ -1,0 +1,86 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.spotline.storage.LocalFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A new user's first steps with an installation. */
+class JobTemplateIT {
+    @TempDir private Path directory;
+
+    @Test
+    void buildsTemplateAndRunsItUnderRevocation() throws Exception {
+        Launcher launcher = new Launcher(directory);
+        launcher.checkCommand("new", "my job");
+        launcher.runCommand("new", "my job").expectExitCode(3);
+        // The user's own repository must neither supply nor receive this build's API.
+        Path repository = Path.of("target", "job-repository").toAbsolutePath();
+        LocalFiles.deleteTree(repository.resolve("io/spotline"));
+        runProgram(
+                "mvn",
+                "--batch-mode",
+                "--file",
+                "my job/pom.xml",
+                "-Dmaven.repo.local=" + repository,
+                "package");
+        Files.writeString(directory.resolve("words.txt"), "b a\tb\n");
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                "time_s,event,target,value\n0,revoke,0,0\n0,revoke,1,0\n20,restore,0,0\n");
+
+        JsonObject report =
+                launcher.checkCommand(
+                                "run",
+                                "my job/target/job.jar",
+                                "com.example.MyJob",
+                                "--input=words.txt",
+                                "--output=out",
+                                "--workers=2",
+                                "--trace=trace.csv",
+                                "--time-scale=10",
+                                "--html=report.html",
+                                "--json")
+                        .parseJson();
+
+        assertThat(report.get("revocation_count").getAsInt()).isPositive();
+        assertThat(TestFiles.concatenateParts(directory.resolve("out"))).isEqualTo("b\t2\na\t1\n");
+        assertThat(directory.resolve("report.html"))
+                .content()
+                .contains(report.get("job_id").getAsString());
+    }
+
+    @Test
+    void completesOptionsInBash() throws Exception {
+        Files.writeString(
+                directory.resolve("completion"),
+                new Launcher(directory).checkCommand("completion").output());
+
+        String output =
+                runProgram(
+                        "bash",
+                        "-c",
+                        "source completion; COMP_WORDS=(spotline submit --dead); COMP_CWORD=2;"
+                                + " COMP_LINE=${COMP_WORDS[*]}; _complete_spotline 2>/dev/null; echo ${COMPREPLY[*]}");
+
+        assertThat(output).isEqualTo("--deadline\n");
+    }
+
+    private String runProgram(String... command) throws Exception {
+        Path log = Files.createTempFile(directory, "output", null);
+        Process process =
+                new ProcessBuilder(command)
+                        .directory(directory.toFile())
+                        .redirectErrorStream(true)
+                        .redirectOutput(log.toFile())
+                        .start();
+        int exitCode = process.waitFor();
+        String output = Files.readString(log);
+        assertThat(exitCode).as("exit code; output:%n%s", output).isZero();
+        return output;
+    }
+}

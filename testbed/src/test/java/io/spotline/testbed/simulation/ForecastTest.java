@@ -1,0 +1,102 @@
+package io.spotline.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.spotline.protocol.message.Forecast;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.testbed.trace.TraceEvent;
+import io.spotline.testbed.trace.TraceEvent.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ForecastTest {
+    /** 200 s of input at the store's cap, then nine stages of about 21 s. */
+    private final Scenario scenario = SimulationTest.createChain(10, 400e9, StoreProfile.SHARED);
+
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(scenario, false, ClusterScheduler::new);
+
+    private SimulatedJob submitJob(
+            double timeSeconds, JobProfile profile, JobOptions.Builder options) {
+        return cluster.submitJob(timeSeconds, profile, options.setPolicy("copies-2").build());
+    }
+
+    private JobReport getReportAt(SimulatedJob job, double timeSeconds) {
+        cluster.runJobs(timeSeconds);
+        return job.hasEnded() ? job.finalReport : cluster.leader.createJobReport(job).orElseThrow();
+    }
+
+    @Test
+    void extrapolatesWithoutCountingStoreWaitsForLaterStages() {
+        SimulatedJob job =
+                submitJob(0, scenario.job(), JobOptions.newBuilder().setDeadlineSeconds(450));
+
+        assertThat(getReportAt(job, 50).hasForecast()).isFalse();
+        Forecast forecast = getReportAt(job, 150).getForecast();
+        JobReport end = getReportAt(job, 1000);
+
+        assertThat(forecast.getReferenceJobId()).isEmpty();
+        assertThat(forecast.getDeadlineWarning()).isEmpty();
+        assertThat(forecast.getWallSeconds()).isCloseTo(end.getWallSeconds(), withinPercentage(10));
+        assertThat(forecast.getPriceWeightedWorkerSeconds())
+                .isCloseTo(end.getPriceWeightedWorkerSeconds(), withinPercentage(10));
+        assertThat(end.getForecast().getWallSeconds())
+                .isCloseTo(end.getWallSeconds(), within(0.01));
+    }
+
+    @Test
+    void newLeaderKnowsStoreWaits() {
+        SimulatedJob job =
+                submitJob(0, scenario.job(), JobOptions.newBuilder().setDeadlineSeconds(450));
+        cluster.scheduleTraceEvent(new TraceEvent(130, Kind.KILL_LEADER, 0, 0));
+
+        JobReport report = getReportAt(job, 150);
+
+        assertThat(report.getStages(0).getStoreWaitShare()).isCloseTo(0.9, within(0.01));
+        assertThat(report.getForecast().getDeadlineWarning()).isEmpty();
+    }
+
+    @Test
+    void warnsAtOnceFromEarlierJobWithHalfTheInput() {
+        SimulatedJob first = submitJob(0, scenario.job(), JobOptions.newBuilder());
+        SimulatedJob second =
+                submitJob(
+                        500,
+                        scenario.job().scaleData(2),
+                        JobOptions.newBuilder().setDeadlineSeconds(600));
+        cluster.scheduleTraceEvent(new TraceEvent(450, Kind.KILL_LEADER, 0, 0));
+
+        Forecast forecast = getReportAt(second, 502).getForecast();
+        JobReport end = getReportAt(second, 2000);
+
+        assertThat(forecast.getReferenceJobId()).isEqualTo(first.finalReport.getJobId());
+        assertThat(forecast.getWallSeconds()).isCloseTo(end.getWallSeconds(), withinPercentage(10));
+        assertThat(forecast.getDeadlineWarning()).contains("600.0 s is at risk");
+        assertThat(end.getState()).isEqualTo("completed");
+        assertThat(end.getForecast().getDeadlineWarning()).contains("has passed");
+    }
+
+    @Test
+    void warnsOfBillOnlyWhilePriceIsHigh() {
+        List<String> lines = new ArrayList<>();
+        cluster.timeline.startOutput(lines::add, 1000);
+        for (int pool = 0; pool < 8; pool++) {
+            cluster.scheduleTraceEvent(new TraceEvent(0, Kind.PRICE, pool, 0.25));
+            cluster.scheduleTraceEvent(new TraceEvent(150, Kind.PRICE, pool, 0.6));
+            cluster.scheduleTraceEvent(new TraceEvent(170, Kind.PRICE, pool, 0.25));
+        }
+        SimulatedJob job =
+                submitJob(0, scenario.job(), JobOptions.newBuilder().setMaxBillRatio(0.33));
+
+        assertThat(getReportAt(job, 149).getForecast().getBillRatio())
+                .isCloseTo(0.25, within(0.01));
+        assertThat(getReportAt(job, 152).getForecast().getBillWarning()).contains("at risk");
+        assertThat(getReportAt(job, 1000).getForecast().getBillWarning()).isEmpty();
+        assertThat(lines).filteredOn(line -> line.contains("bill ratio")).hasSize(2);
+    }
+}
