@@ -91,7 +91,16 @@ final class CheckpointPolicy {
                             > Math.min(
                                     SUSPENSION_FACTOR * stage.risk.unsavedSeconds,
                                     1.5 * model.remainingSeconds());
-            boolean isTooDamaged = isTooDamaged(stage);
+            // Outside the frontier, finishing would need rebuilds that nothing else needs.
+            long lostCount =
+                    stage.missingIndexes.stream()
+                            .filter(index -> stage.partitions.get(index).objectId == 0)
+                            .count();
+            boolean areInputsIntact =
+                    stage.inputs.stream().allMatch(input -> input.missingIndexes.isEmpty());
+            boolean isTooDamaged =
+                    !stage.isFrontier()
+                            && lostCount > (areInputsIntact ? stage.partitions.size() / 10 : 0);
             if (!isTooSlow && !isTooDamaged) {
                 return;
             }
