@@ -48,4 +48,9 @@ timeout 0.5 s; time from the signal to the first successful read through the log
 | SIGKILL of the leader | 0.95, 1.09, 1.18, 1.72 |
 | Replacement with an empty disk, from process start until it votes | 2.70, 3.60, 3.71, 3.76 |
 
+A later change has a replacement add itself at once instead of at the next check, and trains the ahead-of-time cache on a
+replacement. Together (they were not measured apart), on four cores of a loaded machine, in two alternating series of five
+replacements, process start to first vote went from 2.42 to 2.81 s to 1.74 to 2.57 s. Turning off the replay of training profiles or
+the optimizing compiler did not shorten it.
+
 Until the replacement votes, a group of three cannot survive a second loss.

@@ -21,8 +21,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -54,6 +56,8 @@ final class TrainCommand implements Callable<Integer> {
     private Path directory = Path.of("");
 
     private final List<String> connectionArguments = new ArrayList<>();
+    private final SequencedMap<CoordinatorAddress, Coordinator> coordinatorsByAddress =
+            new LinkedHashMap<>();
 
     @Override
     public Integer call() throws IOException {
@@ -79,6 +83,7 @@ final class TrainCommand implements Callable<Integer> {
                 "--policy=checkpoint-all",
                 "--min-workers=" + WORKER_COUNT,
                 "--wait");
+        replaceCoordinator();
         runCommand(
                 "submit",
                 Installation.getExamplesJar().toString(),
@@ -140,13 +145,7 @@ final class TrainCommand implements Callable<Integer> {
                         .map(port -> new CoordinatorAddress("127.0.0.1", port))
                         .toList();
         for (CoordinatorAddress address : addresses) {
-            Coordinator.start(
-                    CoordinatorConfig.createDefault(
-                            address,
-                            addresses,
-                            directory.resolve("coordinator-" + address.port()),
-                            "s3://training/cluster",
-                            credentials.getDirectory()));
+            coordinatorsByAddress.put(address, startCoordinator(address, addresses));
         }
         List<String> endpoints =
                 addresses.stream().map(CoordinatorAddress::getWorkerEndpoint).toList();
@@ -159,6 +158,24 @@ final class TrainCommand implements Callable<Integer> {
                 addresses.stream()
                         .map(CoordinatorAddress::toString)
                         .collect(Collectors.joining(",", "--coordinators=", "")));
+    }
+
+    private Coordinator startCoordinator(
+            CoordinatorAddress address, List<CoordinatorAddress> addresses) throws IOException {
+        return Coordinator.start(
+                CoordinatorConfig.createDefault(
+                        address,
+                        addresses,
+                        Files.createTempDirectory(directory, "coordinator"),
+                        "s3://training/cluster",
+                        directory.resolve("credentials")));
+    }
+
+    /** A group of three cannot survive another loss while a replacement loads these classes. */
+    private void replaceCoordinator() throws IOException {
+        Map.Entry<CoordinatorAddress, Coordinator> replaced = coordinatorsByAddress.firstEntry();
+        replaced.getValue().close();
+        startCoordinator(replaced.getKey(), List.copyOf(coordinatorsByAddress.keySet()));
     }
 
     private Path writeInput() throws IOException {

@@ -10,6 +10,7 @@ import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -151,6 +152,8 @@ public final class MemberSupervisor {
         // A new server closes itself if it receives requests for the old id, so remove that first.
         client.setMembers(view.get(), selectOtherMembers(view.get()));
         formatMember(group, GroupRegistry.createReplacementMemberId(group, settings.address()));
+        // The next check would do the same, but until then the group tolerates one loss fewer.
+        confirmMembership(Objects.requireNonNull(member));
     }
 
     private void formatMember(GroupDescriptor group, String memberId) throws IOException {
