@@ -30,24 +30,47 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--role", required=True, choices=["store", "coordinator", "worker", "client"])
-    add("--index", type=int, default=0, help="the position among the machines of this role")
+    add(
+        "--index",
+        type=int,
+        default=0,
+        help="the position among the machines of this role",
+    )
     add("--host", help="the address of this worker")
-    add("--stores", required=True, help="HOST,...: must stay the same while the input is in use")
+    add(
+        "--stores",
+        required=True,
+        help="HOST,...: must stay the same while the input is in use",
+    )
     add("--coordinators", required=True, help="HOST,...")
     add("--workers", required=True, type=int, help="the number of worker machines")
     add("--installation", required=True, type=Path, help="has bin/spotline and lib/")
     add("--credentials", required=True, type=Path)
     add("--work-directory", required=True, type=Path, help="for disks and logs")
     add("--results-directory", required=True, type=Path)
-    add("--base-port", type=int, default=7000, help="ports up to 5,000 above it are used")
+    add(
+        "--base-port",
+        type=int,
+        default=7000,
+        help="ports up to 5,000 above it are used",
+    )
     add("--name", required=True, help="unique per run")
     add("--pairs", required=True, type=int, help="selects the input")
-    add("--generate", action="store_true", help="generates the input instead of reading it")
+    add(
+        "--generate",
+        action="store_true",
+        help="generates the input instead of reading it",
+    )
     add("--policy", default="adaptive")
     add("--trace", type=Path, help="default: no faults")
     add("--time-scale", type=float, help="S; also sets the store's caps and latency")
     add("--timeout", type=int, default=300, help="the job's time limit in seconds")
-    add("--chaos-option", action="append", default=[], help="an option of 'spotline chaos'")
+    add(
+        "--chaos-option",
+        action="append",
+        default=[],
+        help="an option of 'spotline chaos'",
+    )
     return parser.parse_args()
 
 
@@ -79,7 +102,9 @@ class Machine:
             for index, host in enumerate(options.stores.split(","))
         ]
         # Each run has its own ports, so that no process joins the group of the previous run.
-        first_port = options.base_port + 2000 + 15 * (zlib.crc32(options.name.encode()) % 200)
+        first_port = (
+            options.base_port + 2000 + 15 * (zlib.crc32(options.name.encode()) % 200)
+        )
         self.coordinators = [
             f"{host}:{first_port + 3 * index}"
             for index, host in enumerate(options.coordinators.split(","))
@@ -97,7 +122,9 @@ class Machine:
             AWS_EC2_METADATA_DISABLED="true",
         )
 
-    def request_object(self, endpoint: str, key: str, content: str | None = None) -> str | None:
+    def request_object(
+        self, endpoint: str, key: str, content: str | None = None
+    ) -> str | None:
         """Reads an object of one shard, or writes `content` to it. Returns None on failure."""
         command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "10"]
         command += ["--config", "-", "--aws-sigv4", "aws:amz:us-east-1:s3"]
@@ -119,7 +146,9 @@ class Machine:
             if self.request_object(endpoint, key, str(epoch_seconds)) is None:
                 print(f"cannot write {key} to {endpoint}", file=sys.stderr)
 
-    def wait_for_time(self, event: str, interval_seconds: float, timeout_seconds: float) -> float:
+    def wait_for_time(
+        self, event: str, interval_seconds: float, timeout_seconds: float
+    ) -> float:
         endpoint = self.endpoints[self.options.index % len(self.endpoints)]
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
@@ -141,7 +170,10 @@ class Machine:
         start_counters = read_counters()
         self.wait_for_time("end", 3, self.options.timeout + 60)
         self.write_result(
-            {name: value - start_counters.get(name, 0) for name, value in read_counters().items()}
+            {
+                name: value - start_counters.get(name, 0)
+                for name, value in read_counters().items()
+            }
         )
 
     def run_store(self) -> None:
@@ -160,12 +192,16 @@ class Machine:
         command += [f"--bucket={BUCKET}", f"--bucket={INPUT_BUCKET}"]
         if options.time_scale:
             data_scale = options.pairs * INPUT_BYTES_PER_PAIR / 30e12
-            cap_mb_per_second = 2000 * data_scale * options.time_scale / len(self.endpoints)
+            cap_mb_per_second = (
+                2000 * data_scale * options.time_scale / len(self.endpoints)
+            )
             command += [f"--bandwidth={cap_mb_per_second}"]
             command += [f"--bandwidth={INPUT_BUCKET}={10 * cap_mb_per_second}"]
             command += [f"--latency={0.1 / options.time_scale:.6f}"]
         with (self.run_directory / "store.log").open("w") as log:
-            store = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            store = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
         pid_file.write_text(str(store.pid))
         self.measure_run(None)
 
@@ -176,8 +212,15 @@ class Machine:
             trace = self.run_directory / "no-faults.csv"
             trace.write_text("time_s,event,target,value\n")
         command = [self.launcher, "chaos", *self.connection_options, *role_options]
-        command += [f"--trace={trace}", f"--time-scale={options.time_scale or 1}", "--start-time=-"]
-        command += [f"--work-directory={self.run_directory}", f"--keep-logs={self.run_directory}"]
+        command += [
+            f"--trace={trace}",
+            f"--time-scale={options.time_scale or 1}",
+            "--start-time=-",
+        ]
+        command += [
+            f"--work-directory={self.run_directory}",
+            f"--keep-logs={self.run_directory}",
+        ]
         with (
             (self.run_directory / "chaos.log").open("w") as log,
             subprocess.Popen(
@@ -196,7 +239,9 @@ class Machine:
     def run_coordinator(self) -> None:
         address = self.coordinators[self.options.index]
         store_uri = f"s3://{BUCKET}/{self.options.name}/cluster"
-        self.run_chaos(["--slots=none", f"--coordinator-address={address}", f"--store={store_uri}"])
+        self.run_chaos(
+            ["--slots=none", f"--coordinator-address={address}", f"--store={store_uri}"]
+        )
 
     def run_worker(self) -> None:
         options = self.options
@@ -211,7 +256,9 @@ class Machine:
     def call_cli(self, *arguments: str) -> dict[str, Any]:
         command = [self.launcher, *arguments, "--json", *self.connection_options]
         with (self.run_directory / "client.log").open("a") as log:
-            output = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, check=False).stdout
+            output = subprocess.run(
+                command, stdout=subprocess.PIPE, stderr=log, check=False
+            ).stdout
         reply: dict[str, Any] = json.loads(output or "{}")
         return reply
 
@@ -225,15 +272,24 @@ class Machine:
             if worker_count >= self.options.workers and has_all_voters:
                 return
             if time.monotonic() > deadline:
-                raise TimeoutError(f"worker_count={worker_count} and roles={roles} have joined")
+                raise TimeoutError(
+                    f"worker_count={worker_count} and roles={roles} have joined"
+                )
             time.sleep(0.5)
 
     def compute_output_digest(self, output_key: str) -> str | None:
         """Returns a hash of the name, length and digest of every part file."""
         for endpoint in self.endpoints:
-            if manifest := self.request_object(endpoint, f"{output_key}/_manifest.json"):
-                files = [(f["path"], f["length"], f["xxh3"]) for f in json.loads(manifest)["files"]]
-                return hashlib.sha256(json.dumps(sorted(files)).encode()).hexdigest()[:16]
+            if manifest := self.request_object(
+                endpoint, f"{output_key}/_manifest.json"
+            ):
+                files = [
+                    (f["path"], f["length"], f["xxh3"])
+                    for f in json.loads(manifest)["files"]
+                ]
+                return hashlib.sha256(json.dumps(sorted(files)).encode()).hexdigest()[
+                    :16
+                ]
         return None
 
     def run_client(self) -> None:
@@ -244,7 +300,11 @@ class Machine:
             job = [f"{PACKAGE}.GenerateReadsJob", f"--arg=pairs={options.pairs}"]
             job += [f"--output={input_uri}"]
         else:
-            job = [f"{PACKAGE}.NightlyPipeline", f"--input={input_uri}", "--arg=layout=parts"]
+            job = [
+                f"{PACKAGE}.NightlyPipeline",
+                f"--input={input_uri}",
+                "--arg=layout=parts",
+            ]
             job += [f"--output=s3://{BUCKET}/{output_key}"]
         job += [f"--policy={options.policy}", "--wait", f"--timeout={options.timeout}"]
         start_time = time.time()
@@ -262,7 +322,9 @@ class Machine:
             raise
         finally:
             self.publish_time("end", time.time())
-        summary = {name: value for name, value in report.items() if not isinstance(value, list)}
+        summary = {
+            name: value for name, value in report.items() if not isinstance(value, list)
+        }
         summary["output_digest"] = self.compute_output_digest(output_key)
         summary["join_seconds"] = join_seconds
         summary["trace_start_epoch_seconds"] = start_time
