@@ -39,6 +39,24 @@ final class CopyPlacement {
                         return workers.size() - 1;
                     });
         }
+
+        /** Gives {@code worker} the index of a lost worker, of its own pool if possible. */
+        void addWorker(WorkerState worker) {
+            WorkerState replaced = null;
+            for (WorkerState other : workers) {
+                if (!other.isRegistered && (replaced == null || other.pool.equals(worker.pool))) {
+                    replaced = other;
+                }
+            }
+            if (replaced == null) {
+                getIndex(worker);
+            } else {
+                int index = getIndex(replaced);
+                indexesByWorker.remove(replaced);
+                indexesByWorker.put(worker, index);
+                workers.set(index, worker);
+            }
+        }
     }
 
     private final Map<StageRun, Ring> ringsByStage = new HashMap<>();
@@ -50,7 +68,7 @@ final class CopyPlacement {
         this.estimator = estimator;
     }
 
-    /** Appends a new worker to the existing rings, so that repairs can use it. */
+    /** Fills a gap in each ring, because the workers after a gap receive all of its repairs. */
     void addWorker(WorkerState worker) {
         ringsByStage
                 .entrySet()
@@ -59,7 +77,7 @@ final class CopyPlacement {
                                 entry.getKey().copyCount == 0
                                         || entry.getValue().workers.size()
                                                 > 2 * fleet.getWorkerCount());
-        ringsByStage.values().forEach(ring -> ring.getIndex(worker));
+        ringsByStage.values().forEach(ring -> ring.addWorker(worker));
     }
 
     void removeStage(StageRun stage) {
