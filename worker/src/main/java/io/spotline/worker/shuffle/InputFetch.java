@@ -236,7 +236,22 @@ public final class InputFetch {
         if (primary == null || !isUsable(primary, slice)) {
             return isAlternateUsable ? alternate : null;
         }
-        return isAlternateUsable && context.peers().isPeerSuspect(primary) ? alternate : primary;
+        if (alternate == null || !isAlternateUsable) {
+            return primary;
+        }
+        if (context.peers().isPeerSuspect(primary)) {
+            return alternate;
+        }
+        // After losses, a few workers are the primary holders of most partitions.
+        return !context.peers().isPeerSuspect(alternate)
+                        && countQueuedSlices(primary) > 2 * countQueuedSlices(alternate) + 1
+                ? alternate
+                : primary;
+    }
+
+    private int countQueuedSlices(Peer holder) {
+        HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
+        return queue == null ? 0 : queue.queuedSlices.size();
     }
 
     private boolean isUsable(Peer holder, Slice slice) {
