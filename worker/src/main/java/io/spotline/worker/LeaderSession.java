@@ -16,6 +16,7 @@ import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,6 +42,12 @@ final class LeaderSession implements EventSink {
     private static final int MAX_EVENTS_PER_REPORT = 512;
     private static final int FAILURES_PER_WARNING = 100;
 
+    /**
+     * No successor exists this soon after a leader's connection has closed. Until then, a fleet's
+     * handshakes and registrations would only take CPU time from the election.
+     */
+    private static final Duration ELECTION_DELAY = Duration.ofMillis(600);
+
     /** The rest of the worker. Called on the worker loop. */
     interface Owner {
         Registration.Builder createRegistration();
@@ -62,6 +69,10 @@ final class LeaderSession implements EventSink {
     private final List<WorkerEvent> pendingEvents = new ArrayList<>();
     private @Nullable ControlConnection<WorkerMessage> registeredConnection;
     private boolean hasLeader;
+
+    /** The only address to try during {@code ELECTION_DELAY}. */
+    private @Nullable InetSocketAddress closedLeaderAddress;
+
     private boolean isRetryScheduled;
     private boolean isHintAllowed = true;
     private long highestEpoch;
@@ -88,6 +99,11 @@ final class LeaderSession implements EventSink {
             return;
         }
         isHintAllowed = true;
+        if (closedLeaderAddress != null) {
+            connectCoordinator(closedLeaderAddress);
+            scheduleRetry();
+            return;
+        }
         for (int count = 0; count < addresses.size(); count++) {
             InetSocketAddress address = addresses.get(nextAddressIndex);
             nextAddressIndex = (nextAddressIndex + 1) % addresses.size();
@@ -267,6 +283,10 @@ final class LeaderSession implements EventSink {
             boolean isRegistered = connection.equals(registeredConnection);
             if (isRegistered && hasLeader) {
                 LOG.info("Lost the leader: {}", cause == null ? "closed" : cause.toString());
+                if (!(cause instanceof SocketTimeoutException)) {
+                    closedLeaderAddress = address;
+                    loop.scheduleAction(ELECTION_DELAY, () -> closedLeaderAddress = null);
+                }
             } else if (!hasLeader) {
                 logFailure(address, cause);
             }

@@ -41,6 +41,10 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
     private static final ControlTimeouts TIMEOUTS =
             new ControlTimeouts(Duration.ofMillis(200), Duration.ofSeconds(3));
     private static final long MAX_RETRY_NANOS = 200_000_000;
+
+    /** As in a real worker. */
+    private static final long ELECTION_DELAY_NANOS = 600_000_000;
+
     private static final long PARTITION_BYTES = 1 << 20;
     private static final double TASK_TIME_SPREAD = 0.3;
 
@@ -123,10 +127,14 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
     public synchronized void onClosed(
             ControlConnection<WorkerMessage> closedConnection, @Nullable Throwable cause) {
         connection = null;
-        recorder.addRegisteredWorkers(isRegistered ? -1 : 0);
-        isRegistered = false;
         long delayNanos =
                 ThreadLocalRandom.current().nextLong(MAX_RETRY_NANOS / 2, MAX_RETRY_NANOS);
+        if (isRegistered) {
+            isRegistered = false;
+            recorder.addRegisteredWorkers(-1);
+            delayNanos =
+                    ELECTION_DELAY_NANOS + ThreadLocalRandom.current().nextLong(MAX_RETRY_NANOS);
+        }
         scheduleAction(followsHint ? 0 : delayNanos, this::connectNext);
     }
 
