@@ -133,6 +133,7 @@ record ClusterDescriptor(
             variables.put("AWS_ENDPOINT_URL_S3", localStore.getEndpoint().toString());
             variables.put("AWS_ACCESS_KEY_ID", localStore.accessKey().id());
             variables.put("AWS_SECRET_ACCESS_KEY", localStore.accessKey().secret());
+            variables.put("SPOTLINE_S3_SHARDS", "");
             variables.put("AWS_SESSION_TOKEN", "");
             variables.put("AWS_PROFILE", "");
             variables.put("AWS_REGION", "us-east-1");
