@@ -15,6 +15,12 @@ final class CheckpointPolicy {
     /** A checkpoint that restores no faster than its stage recomputes only occupies the store. */
     private static final double MIN_WORK_PER_STORE_SECOND = 1.2;
 
+    /**
+     * A pending checkpoint is also suspended if it needs this multiple of the time that the job is
+     * expected to need.
+     */
+    private static final double MAX_OVERRUN_FACTOR = 1.5;
+
     private static final int MAX_BYPASS_STAGES = 16;
 
     private record Candidate(
@@ -90,17 +96,8 @@ final class CheckpointPolicy {
                     estimateStoreSeconds(stage, model)
                             > Math.min(
                                     SUSPENSION_FACTOR * stage.risk.unsavedSeconds,
-                                    1.5 * model.remainingSeconds());
-            // Outside the frontier, finishing would need rebuilds that nothing else needs.
-            long lostCount =
-                    stage.missingIndexes.stream()
-                            .filter(index -> stage.partitions.get(index).objectId == 0)
-                            .count();
-            boolean areInputsIntact =
-                    stage.inputs.stream().allMatch(input -> input.missingIndexes.isEmpty());
-            boolean isTooDamaged =
-                    !stage.isFrontier()
-                            && lostCount > (areInputsIntact ? stage.partitions.size() / 10 : 0);
+                                    MAX_OVERRUN_FACTOR * model.remainingSeconds());
+            boolean isTooDamaged = isTooDamaged(stage);
             if (!isTooSlow && !isTooDamaged) {
                 return;
             }
@@ -188,6 +185,23 @@ final class CheckpointPolicy {
                 .filter(seconds -> seconds < stage.risk.unsavedSeconds)
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * Returns whether finishing would need long rebuilds that nothing else needs. With copies, the
+     * stages behind may have been left unrepaired, so only a rebuild from intact inputs is
+     * accepted.
+     */
+    private static boolean isTooDamaged(StageRun stage) {
+        long lostCount =
+                stage.missingIndexes.stream()
+                        .filter(index -> stage.partitions.get(index).objectId == 0)
+                        .count();
+        boolean hasDeepRebuild =
+                stage.job.policy.makesCopies()
+                        && stage.inputs.stream().anyMatch(input -> !input.missingIndexes.isEmpty());
+        return !stage.isFrontier()
+                && lostCount > (hasDeepRebuild ? 0 : stage.partitions.size() / 10);
     }
 
     private static double estimateStoreSeconds(StageRun stage, CostModel model) {
