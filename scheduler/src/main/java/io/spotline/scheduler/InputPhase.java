@@ -208,6 +208,7 @@ final class InputPhase {
                                         : stage.estimateStoredBytes());
             }
         }
-        return DiskDemand.computeWorkerCount(fleet, byteCount);
+        int copyCount = stages.stream().mapToInt(DiskDemand::getCopyCount).max().orElse(1);
+        return Math.max(copyCount, DiskDemand.computeWorkerCount(fleet, byteCount));
     }
 }

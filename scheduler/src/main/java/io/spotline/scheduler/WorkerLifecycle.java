@@ -149,7 +149,10 @@ final class WorkerLifecycle {
                                                 stage.isSink()
                                                         && stage.resultCount > 0
                                                         && !stage.isCompleted);
+        int remainingCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
         for (WorkerState worker : List.copyOf(fleet.getDrainingWorkers())) {
+            // The policy counts the retiring workers too, so it can ask for more copies than fit.
+            int maxCopyCount = worker.isRetiring ? Math.max(1, remainingCount) : Integer.MAX_VALUE;
             if (worker.attemptsById.isEmpty()
                     && !(worker.isRetiring && hasUnrecordedParts)
                     && !parts.checkpoints.isTransferring(worker)
@@ -157,7 +160,10 @@ final class WorkerLifecycle {
                             .allMatch(
                                     partition ->
                                             partition.countSafeHolders()
-                                                    >= Math.max(1, partition.stage.copyCount))) {
+                                                    >= Math.clamp(
+                                                            partition.stage.copyCount,
+                                                            1,
+                                                            maxCopyCount))) {
                 worker.isReleased = true;
                 outbox.getMessage(worker).setReleased(true);
             }

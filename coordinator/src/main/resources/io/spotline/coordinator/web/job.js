@@ -69,7 +69,7 @@ function createJobFigures(job) {
   ).length;
   const deadline = job.deadline_seconds > 0 ? `; deadline ${formatDuration(job.deadline_seconds)}` : "";
   const billRatio = job.state === "completed" && job.forecast ? `; ${formatBillRatio(job.forecast, job)}` : "";
-  const releases = job.released_worker_count > 0 ? `; ${formatCount(job.released_worker_count)} workers released` : "";
+  const releases = job.released_worker_count > 0 ? `; released workers: ${formatCount(job.released_worker_count)}` : "";
   return [
     createFigure(
       "Wall time",
@@ -85,8 +85,8 @@ function createJobFigures(job) {
     createFigure(
       "Revocations",
       formatCount(job.revocation_count),
-      `${formatCount(job.rebuilt_partition_count)} partitions rebuilt, ` +
-        `${formatCount(job.restored_partition_count)} restored; ${job.leader_change_count} leader changes${releases}`,
+      `partitions: ${formatCount(job.rebuilt_partition_count)} rebuilt, ` +
+        `${formatCount(job.restored_partition_count)} restored; leader changes: ${job.leader_change_count}${releases}`,
     ),
     createFigure(
       "Checkpoints",

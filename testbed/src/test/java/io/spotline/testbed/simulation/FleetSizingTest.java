@@ -29,6 +29,11 @@ class FleetSizingTest {
                 new Night(10_000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
 
         SimulationResult runJob(boolean autoscales, TraceEvent... events) {
+            return runJob(WORKER_COUNT, PolicyKind.COPIES_2, autoscales, events);
+        }
+
+        SimulationResult runJob(
+                int workerCount, PolicyKind policy, boolean autoscales, TraceEvent... events) {
             List<StageProfile> stages = new ArrayList<>();
             stages.add(
                     new StageProfile(
@@ -56,7 +61,7 @@ class FleetSizingTest {
                             0));
             FleetProfile fleet =
                     new FleetProfile(
-                            WORKER_COUNT, 2, diskBytes, linkBytesPerSecond, 0.5e9, 2.5e-9, 0, 0);
+                            workerCount, 2, diskBytes, linkBytesPerSecond, 0.5e9, 2.5e-9, 0, 0);
             if (autoscales) {
                 fleet = fleet.withAutoscaling(AutoscalingConfig.DEFAULT_WORKER_STARTUP_TIME);
             }
@@ -66,9 +71,9 @@ class FleetSizingTest {
                                     fleet,
                                     STORE,
                                     ControlProfile.FULL_SIZE,
-                                    20_000)
+                                    40_000)
                             .withNight(
-                                    PolicyKind.COPIES_2,
+                                    policy,
                                     new Trace(List.of(events)),
                                     RevocationStatistics.getDefaultInstance(),
                                     1);
@@ -143,6 +148,14 @@ class FleetSizingTest {
 
         assertThat(getWorkerCountAt(result.report(), 2000)).isBetween(17, 25);
         assertThat(result.measurements().diskFullCount()).isZero();
+    }
+
+    @Test
+    void keepsOneWorkerPerCopyAndReleasesTheOthers() {
+        Night night = new Night(1000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
+        JobReport report = night.runJob(8, PolicyKind.COPIES_3, true).report();
+
+        assertThat(getWorkerCountAt(report, 2000)).isBetween(3, 4);
     }
 
     @Test
