@@ -13,3 +13,11 @@ Each row is a fault that was found after the code was first written, with its ca
 | The store grew without bound (found by review). | Decision log entries and jars were never deleted. | The leader empties old entries, and deletes old generations of jars. | `MetadataStateTest.emptiesOldEntries*`, `deletesOnlyJars*` |
 | After a change of leader, a job with too few workers was `running` for up to 3 s (promise check, seeds 13 and 18). | No pass updates the stall reason while the leader waits for workers to register. | The report computes it during that wait. | `GroupFailureTest.reportsStallWhileNewLeaderWaitsForWorkers` |
 | A submission failed with status 500 while the leader's disk was full (promise check, seed 34). | The jar passes through a temporary file, whose errors were not classified. | Status 503, which clients repeat. | `ApiTest.asksForARetryWhileItsDiskFails` |
+| **A completed output had a wrong byte** (promise check, seeds 163 and 50). | A part file was verified before its upload, and each retry during a store outage read the file again, damaged meanwhile. | Parts and checkpoint objects are verified after the upload. | `FailureModesIT.waitsOutStoreOutageAndNeverPublishes*` |
+| No leader for good after two rounds of outdated disks (seed 184). | Both followers had applied entries that the new leader contradicted. A running follower never compared its log again, and one that discarded its disk needed the missing quorum to rejoin. | Followers check themselves in every term. One that discards its disk and is not readmitted in 15 s runs the recovery. | `GroupFailureTest.recoversByItself*`; the check per term only by the promise check |
+| A coordinator never rejoined after its disk was full (seed 176). | The failed write truncated `raft-meta.conf`, and the restart was retried forever. | Storage that cannot be opened again is discarded. | `GroupFailureTest.recoversByItself*` |
+| A member stayed unreachable (seed 89). | A flipped bit in the leader's `raft-meta.conf`, which has no checksum, changed that member's address. | Addresses are verified at the start, and a follower compares its members with the leader's. | `GroupFailureTest.refusesStoredConfigurationWithFlippedBit` |
+| An acknowledged job was unknown (seeds 135, 45, 50), or its report had no stages (56 and others). | While the store was unreachable, a new leader answered from a state that it had not compared with the decision log. | It answers 503 until then. | `ApiTest.publishesAfterStoreOutageAndRestart` |
+| A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
+| A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
+| A saved checkpoint was `pending` in the final report (seeds 5, 45). | It was saved between the report's creation and its commit. | The state machine corrects the report. | `MetadataStateTest.finalReportKeepsCheckpoint*` |

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,8 @@ public final class Coordinator implements AutoCloseable {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
+    private volatile Supplier<Optional<RaftMember>> memberSupplier = Optional::empty;
 
     private Coordinator() {}
 
@@ -130,6 +133,7 @@ public final class Coordinator implements AutoCloseable {
                         dataDirectory,
                         registry,
                         leadership::signalChange);
+        memberSupplier = supervisor::findMember;
         CoordinatorView view = new View(config.address(), supervisor, leadership);
         WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader);
         addResource(new RestServer(config.address(), credentials, view, jars));
@@ -192,6 +196,11 @@ public final class Coordinator implements AutoCloseable {
     private synchronized <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
         return resource;
+    }
+
+    /** Stops the Raft server as a disk error does; the supervisor then restarts it. */
+    void stopRaftServer() throws IOException {
+        memberSupplier.get().orElseThrow().close();
     }
 
     /** Blocks until this coordinator is closed, and throws the error that stopped it, if any. */

@@ -202,18 +202,53 @@ class ApiTest {
         }
         assertError(
                 group.callLeader("POST", "/v1/jobs/" + jobId + "/cancel"),
-                "not_cancellable",
-                "commit");
+                "store_unreachable",
+                "decision log");
         group.stopMember(0);
         group.startMember(0);
-        assertThat(group.getJob(jobId).getState()).isEqualTo("stalled");
+        // The new leader cannot know whether its state is outdated.
+        for (String path : List.of("/v1/jobs", "/v1/jobs/" + jobId, "/v1/jobs/0123456789abcdef")) {
+            assertError(group.callLeader("GET", path), "store_unreachable", "stalled");
+        }
+        assertThat(group.callLeader("GET", "/metrics").statusCode()).isEqualTo(200);
         assertThat(directory.resolve("output")).doesNotExist();
 
         group.store.lostReplyCount.set(2);
         group.store.isDown = false;
-
+        waitUntil(
+                "the leader has read the log",
+                () -> group.callLeader("GET", "/v1/jobs").statusCode() == 200);
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        assertError(
+                group.callLeader("POST", "/v1/jobs/" + jobId + "/cancel"),
+                "not_cancellable",
+                "completed");
         assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+    }
+
+    @Test
+    void showsNoSubmissionOrEndThatARecoveryWouldRevoke() throws Exception {
+        String jobId = group.submitJob("output");
+        SubmitRequest.Builder unlogged = group.createRequest("unlogged");
+        group.store.refusesConditionalWrites = true;
+
+        assertError(group.postJob(unlogged), "store_unreachable", "decision log");
+        assertError(
+                group.postJob(unlogged.clone().setIdempotencyKey("other")),
+                "store_unreachable",
+                "decision log");
+        assertError(
+                group.callLeader("POST", "/v1/jobs/" + jobId + "/cancel"),
+                "store_unreachable",
+                "decision log");
+
+        assertThat(group.listJobIds()).containsExactly(jobId);
+        assertThat(group.getJob(jobId).getState()).isEqualTo("stalled");
+        group.store.refusesConditionalWrites = false;
+        waitUntil(
+                "the cancellation is logged",
+                () -> group.getJob(jobId).getState().equals("cancelled"));
+        assertThat(group.listJobIds()).hasSize(2);
     }
 
     @Test

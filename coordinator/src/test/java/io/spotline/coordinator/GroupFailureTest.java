@@ -4,7 +4,9 @@ import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
 import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.coordinator.TestGroup.parseError;
 import static io.spotline.coordinator.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -365,6 +367,52 @@ class GroupFailureTest {
         group.waitUntilAllMembersVote();
         group.stopMember(group.findLeaderIndex());
         assertThat(group.listJobIds()).containsExactly(firstJobId, secondJobId, thirdJobId);
+    }
+
+    @Test
+    void recoversByItselfWhenMostMembersHaveDiscardedTheirStorage() throws Exception {
+        String jobId = group.submitJob("output");
+        List<Integer> damagedIndexes = List.of(follower, otherFollower);
+
+        // As after a write to a full disk: Ratis stops, and cannot read its configuration again.
+        for (int index : damagedIndexes) {
+            Files.write(findConfigurationFile(index), new byte[] {-1});
+        }
+        for (int index : damagedIndexes) {
+            group.getMember(index).stopRaftServer();
+        }
+
+        waitUntil("a new group exists", () -> Files.exists(directory.resolve("store/groups/1")));
+        group.waitUntilAllMembersVote();
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void refusesStoredConfigurationWithFlippedBit() throws Exception {
+        String jobId = group.submitJob("output");
+        group.stopMember(follower);
+        Path file = findConfigurationFile(follower);
+        String endpoint = group.addresses.get(leader).getRaftEndpoint();
+        Files.writeString(
+                file,
+                Files.readString(file, ISO_8859_1).replace(endpoint, endpoint.replace(':', 'z')),
+                ISO_8859_1);
+
+        group.startMember(follower);
+
+        assertThatThrownBy(group.getMember(follower)::awaitTermination)
+                .hasMessageContaining("unknown member");
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    private Path findConfigurationFile(int index) throws Exception {
+        waitUntil(
+                "the configuration is stored", () -> !findFiles(index, "raft-meta.conf").isEmpty());
+        return listChildren(group.getDataDirectory(index).resolve("raft-storage").toFile())
+                .findAny()
+                .orElseThrow()
+                .toPath()
+                .resolve("current/raft-meta.conf");
     }
 
     @Test

@@ -145,6 +145,10 @@ public final class TestGroup implements AutoCloseable {
                                                         .contains(status.getRole())));
     }
 
+    Coordinator getMember(int index) {
+        return members[index];
+    }
+
     void stopMember(int index) {
         if (members[index] != null) {
             members[index].close();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -140,7 +141,11 @@ final class S3ObjectStream extends RangeInputStream {
         isClosed = true;
         Chunk chunk = lastChunk.getAndSet(null);
         if (chunk != null && chunk.response() != null) {
-            chunk.response().close();
+            try {
+                chunk.response().close();
+            } catch (AbortedException _) {
+                // The SDK throws this on an interrupted thread, after it has closed the response.
+            }
         }
     }
 }

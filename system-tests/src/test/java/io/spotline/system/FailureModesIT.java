@@ -17,6 +17,7 @@ import io.spotline.system.jobs.SkewedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;
 import java.io.File;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -194,7 +195,7 @@ class FailureModesIT {
     }
 
     @Test
-    void waitsOutStoreOutageThatOnlyWorkersSee() throws Exception {
+    void waitsOutStoreOutageAndNeverPublishesPartThatWasDamagedMeanwhile() throws Exception {
         startCluster();
         cluster.storeFaults.addRule(
                 FaultRule.createRule("PUT", "/part-\\d+", Action.SLOW_DOWN)
@@ -205,9 +206,18 @@ class FailureModesIT {
                 jobId,
                 "the job stalls",
                 job -> job.getStallReason().contains("unreachable from the workers"));
+        byte[] expected = GatedJob.computeExpectedOutput().getBytes(StandardCharsets.UTF_8);
+        List<File> parts =
+                listWorkerFiles().stream()
+                        .filter(file -> file.length() == expected.length)
+                        .toList();
+        assertThat(parts).isNotEmpty();
+        for (File part : parts) {
+            TestFiles.flipBit(part.toPath());
+        }
         cluster.storeFaults.clearRules();
 
-        assertThat(cluster.awaitCorrectOutput(jobId).getRebuiltPartitionCount()).isZero();
+        cluster.awaitCorrectOutput(jobId);
     }
 
     @Test

@@ -11,7 +11,6 @@ import io.spotline.storage.OutputLayout;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -175,7 +174,7 @@ class RecoveryIT {
                         .toList();
         assertThat(files).hasSize(1);
 
-        flipBit(files.getFirst());
+        TestFiles.flipBit(files.getFirst());
         cluster.releaseStage(0);
 
         JobReport report = cluster.awaitCorrectOutput(jobId);
@@ -285,15 +284,5 @@ class RecoveryIT {
                 jobId,
                 "the checkpoint of stage " + stageIndex + " is saved",
                 job -> job.getStages(stageIndex).getCheckpointState().equals("saved"));
-    }
-
-    private static void flipBit(Path file) throws Exception {
-        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-            long offset = content.length() / 2;
-            content.seek(offset);
-            int value = content.read();
-            content.seek(offset);
-            content.write(value ^ 1);
-        }
     }
 }

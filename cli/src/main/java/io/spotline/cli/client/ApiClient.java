@@ -109,7 +109,15 @@ public final class ApiClient implements AutoCloseable {
             String query =
                     "?wait_seconds="
                             + Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS) / 1e3;
-            report = getMessage(formatJobPath(jobId) + query, JobReport.newBuilder()).build();
+            report =
+                    parseReply(
+                                    connection.sendRequest(
+                                            "GET",
+                                            formatJobPath(jobId) + query,
+                                            BodyPublishers.noBody(),
+                                            timeout == null),
+                                    JobReport.newBuilder())
+                            .build();
         }
     }
 

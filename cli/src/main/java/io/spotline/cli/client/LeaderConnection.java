@@ -60,6 +60,12 @@ final class LeaderConnection implements AutoCloseable {
      */
     String sendRequest(String method, String path, BodyPublisher body)
             throws IOException, InterruptedException {
+        return sendRequest(method, path, body, false);
+    }
+
+    /** With {@code waitsForStore}, a leader that cannot reach the store restarts the timeout. */
+    String sendRequest(String method, String path, BodyPublisher body, boolean waitsForStore)
+            throws IOException, InterruptedException {
         Map<String, String> errorsByAddress = new TreeMap<>();
         CoordinatorAddress address = lastLeaderAddress;
         long firstFailureNanos = 0;
@@ -75,6 +81,9 @@ final class LeaderConnection implements AutoCloseable {
                 ApiError error = parseError(response);
                 throwIfPermanent(response.statusCode(), error);
                 errorsByAddress.put(address.toString(), error.getMessage());
+                if (waitsForStore && error.getCode().equals("store_unreachable")) {
+                    firstFailureNanos = System.nanoTime();
+                }
                 if (!error.getLeaderApiAddress().isEmpty()) {
                     nextAddress = CoordinatorAddress.parseAddress(error.getLeaderApiAddress());
                 }

@@ -13,11 +13,14 @@ import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.PolicyKind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Creates reports and logs from the local state, which the caller has confirmed to be current. */
 final class JobReporter {
     private static final double MICROS_PER_SECOND = 1e6;
+    private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(3);
+    private static final String STORE_STALL_REASON = "the object store is unreachable";
 
     private final Leader leader;
 
@@ -26,12 +29,38 @@ final class JobReporter {
     }
 
     JobMetadata getJob(long jobId) throws RequestRefusedException {
-        return leader.getState()
-                .findJob(jobId)
-                .orElseThrow(
-                        () ->
-                                ErrorCode.NOT_FOUND.createException(
-                                        "there is no job " + Identifiers.formatId(jobId)));
+        return leader.getState().findJob(jobId).orElseThrow(() -> createNotFoundException(jobId));
+    }
+
+    static RequestRefusedException createNotFoundException(long jobId) {
+        return ErrorCode.NOT_FOUND.createException(
+                "there is no job " + Identifiers.formatId(jobId));
+    }
+
+    /**
+     * Returns a report that no recovery can revoke. While the store is unreachable, a job whose
+     * submission is not in the decision log is absent, and one whose end is not there is stalled.
+     */
+    Optional<JobReport> findLoggedReport(long jobId) throws IOException, InterruptedException {
+        Optional<JobMetadata> job = leader.getState().findJob(jobId);
+        if (job.isEmpty() || !awaitLogged(job.get().records().getFirst().getSequence())) {
+            return Optional.empty();
+        }
+        JobReport report = createReport(job.get());
+        long decisionSequence =
+                leader.getState().findJob(jobId).map(JobMetadata::getDecisionSequence).orElse(0L);
+        return Optional.of(
+                awaitLogged(decisionSequence)
+                        ? report
+                        : report.toBuilder()
+                                .setState(JobStates.STALLED)
+                                .setStallReason(STORE_STALL_REASON)
+                                .clearFailure()
+                                .build());
+    }
+
+    private boolean awaitLogged(long sequence) throws IOException, InterruptedException {
+        return leader.awaitLogged(sequence, DECISION_TIMEOUT);
     }
 
     JobReport createReport(long jobId) throws IOException, InterruptedException {
@@ -54,7 +83,7 @@ final class JobReporter {
         JobReport.Builder report = liveReport.orElseGet(() -> createStoredReport(job)).toBuilder();
         Optional<String> stallReason = leader.getFinisher().findPublicationProblem(jobId);
         if (!leader.isStoreReachable()) {
-            stallReason = Optional.of("the object store is unreachable");
+            stallReason = Optional.of(STORE_STALL_REASON);
         }
         if (stallReason.isPresent()) {
             report.setState(JobStates.STALLED).setStallReason(stallReason.get());
@@ -75,6 +104,7 @@ final class JobReporter {
         return job.findRecord(RecordCase.ACCOUNTING)
                 .map(record -> record.getAccounting().toBuilder())
                 .orElseGet(JobReport::newBuilder)
+                .clearStages()
                 .setJobId(Identifiers.formatId(job.getJobId()))
                 .setName(job.getDefinition().getName())
                 .setState(JobStates.STALLED)

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final long TICK_MICROS = 50_000;
+    private static final long FLUSH_POLL_MILLIS = 1000;
     private static final long ACCOUNTING_INTERVAL_MICROS = 1_000_000;
     // Also the time in which a job that crashes every scheduler can be cancelled.
     private static final Duration SCHEDULER_RESTART_DELAY = Duration.ofSeconds(1);
@@ -183,6 +184,21 @@ final class Leader {
                 TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
             }
         }
+    }
+
+    /**
+     * Returns false if the record is not in the decision log in time, or the store is unreachable.
+     */
+    boolean awaitLogged(long sequence, Duration timeout) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (boolean isWaiting = true; isWaiting && sequence > decisions.getLoggedSequence(); ) {
+            Futures.awaitResult(
+                    decisions
+                            .flushAsync()
+                            .completeOnTimeout(false, FLUSH_POLL_MILLIS, TimeUnit.MILLISECONDS));
+            isWaiting = isStoreReachable() && System.nanoTime() - deadlineNanos < 0;
+        }
+        return sequence <= decisions.getLoggedSequence();
     }
 
     /** Returns {@code fallback} while no scheduler runs. */

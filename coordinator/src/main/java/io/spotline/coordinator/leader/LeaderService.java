@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The operations of the REST API. Every result is confirmed by a Raft commit, so a deposed leader
@@ -70,12 +69,14 @@ public final class LeaderService {
         }
         Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(request.getIdempotencyKey());
         if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
-            checkSameSubmission(keyOwner.get(), submission);
             appender.confirmLeadership();
+            awaitDecision();
+            checkSameSubmission(keyOwner.get(), submission);
             jobId = keyOwner.get().getJobId();
+        } else {
+            awaitDecision();
         }
-        awaitDecision();
-        return reporter.createReport(jobId);
+        return reporter.findLoggedReport(jobId).orElseThrow();
     }
 
     private void commitSubmission(JobSubmitted submission)
@@ -100,6 +101,8 @@ public final class LeaderService {
                 state.findOutputOwner(definition.getOutputUri())
                         .map(ownerId -> "job " + Identifiers.formatId(ownerId))
                         .orElse("another job");
+        // The reservation must not vanish in a recovery.
+        awaitDecision();
         throw ErrorCode.OUTPUT_RESERVED.createException(
                 "output %s equals, contains or is inside the output that %s has reserved"
                         .formatted(definition.getOutputUri(), owner));
@@ -125,12 +128,12 @@ public final class LeaderService {
 
     /** Returns once the cancellation is in the decision log. Cancelling twice succeeds. */
     public JobReport cancelJob(long jobId) throws IOException, InterruptedException {
-        awaitRestoredState();
         confirmState();
         JobReport.Builder report = reporter.createReport(jobId).toBuilder();
         report.setState(JobStates.CANCELLED).clearStallReason();
         appender.commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
         JobReport result = reporter.createReport(jobId);
+        awaitDecision();
         if (!result.getState().equals(JobStates.CANCELLED)) {
             String reason =
                     JobStates.isTerminal(result.getState())
@@ -139,7 +142,6 @@ public final class LeaderService {
             throw ErrorCode.NOT_CANCELLABLE.createException(
                     "job " + result.getJobId() + " cannot be cancelled: " + reason);
         }
-        awaitDecision();
         return result;
     }
 
@@ -150,19 +152,25 @@ public final class LeaderService {
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
             confirmState();
+        } else {
+            awaitRestoredState();
         }
-        return reporter.createReport(jobId);
+        return reporter.findLoggedReport(jobId)
+                .orElseThrow(() -> JobReporter.createNotFoundException(jobId));
     }
 
     public JobList listJobs() throws IOException, InterruptedException {
         confirmState();
         JobList.Builder list = JobList.newBuilder();
         for (JobMetadata job : state.getJobs()) {
-            list.addJobs(
-                    reporter.createReport(job).toBuilder()
-                            .clearStages()
-                            .clearDecisions()
-                            .clearTimeline());
+            reporter.findLoggedReport(job.getJobId())
+                    .ifPresent(
+                            report ->
+                                    list.addJobs(
+                                            report.toBuilder()
+                                                    .clearStages()
+                                                    .clearDecisions()
+                                                    .clearTimeline()));
         }
         return list.build();
     }
@@ -214,30 +222,22 @@ public final class LeaderService {
         return statistics.toBuilder().clearSchedulerId().clearWorkerCount().build();
     }
 
-    /**
-     * Until the tenure has started, the decision log may hold jobs that the state lacks. If the
-     * store is unreachable, reads use the state anyway, so that its jobs are reported as stalled.
-     */
     private void confirmState() throws IOException, InterruptedException {
-        leader.awaitSchedulerStart();
+        awaitRestoredState();
         appender.confirmLeadership();
     }
 
+    /** Until the tenure has started, the decision log may hold records that the state lacks. */
     private void awaitRestoredState() throws IOException, InterruptedException {
         if (!leader.awaitSchedulerStart()) {
             throw ErrorCode.STORE_UNREACHABLE.createException(
-                    "the leader cannot read the decision log in " + context.layout().storeUri());
+                    "all jobs are stalled: the leader cannot read the decision log in "
+                            + context.layout().storeUri());
         }
     }
 
     private void awaitDecision() throws IOException, InterruptedException {
-        boolean isLogged =
-                Futures.awaitResult(
-                        leader.getDecisions()
-                                .flushAsync()
-                                .completeOnTimeout(
-                                        false, DECISION_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
-        if (!isLogged) {
+        if (!leader.awaitLogged(state.getPosition().getSequence(), DECISION_TIMEOUT)) {
             throw ErrorCode.STORE_UNREACHABLE.createException(
                     "the request is replicated but not yet in the decision log in %s; repeat it"
                             .formatted(context.layout().storeUri()));

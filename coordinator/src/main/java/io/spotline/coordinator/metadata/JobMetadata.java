@@ -29,6 +29,18 @@ public record JobMetadata(List<StateRecord> records) {
                 .findFirst();
     }
 
+    /** Returns the sequence number of the commit decision or the end, whichever is later, or 0. */
+    public long getDecisionSequence() {
+        return records.stream()
+                .filter(
+                        retained ->
+                                retained.getRecord().hasCommitDecided()
+                                        || retained.getRecord().hasJobEnded())
+                .mapToLong(StateRecord::getSequence)
+                .max()
+                .orElse(0);
+    }
+
     public boolean isEnded() {
         return findRecord(RecordCase.JOB_ENDED).isPresent();
     }

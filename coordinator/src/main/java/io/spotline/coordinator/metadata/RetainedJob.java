@@ -5,6 +5,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -88,6 +89,7 @@ final class RetainedJob {
     void addRecord(StateRecord added) {
         long sequence = added.getSequence();
         if (added.getRecord().hasJobEnded()) {
+            added = addSavedCheckpoints(added);
             removeProgressRecords();
         } else if (added.hasCleaned()) {
             isCleaned = true;
@@ -103,6 +105,21 @@ final class RetainedJob {
         }
         sequences.add(sequence);
         recordsBySequence.put(sequence, added);
+    }
+
+    /** A checkpoint can be saved between the creation of the final report and its commit. */
+    private StateRecord addSavedCheckpoints(StateRecord end) {
+        StateRecord.Builder result = end.toBuilder();
+        JobReport.Builder report = result.getRecordBuilder().getJobEndedBuilder();
+        for (StageReport.Builder stage : report.getStagesBuilderList()) {
+            if (stage.getCheckpointState().equals("pending")
+                    && sequencesBySlot.containsKey(
+                            new Slot(RecordCase.CHECKPOINT_SAVED, stage.getStageIndex()))) {
+                stage.setCheckpointState("saved");
+                report.setSavedCheckpointCount(report.getSavedCheckpointCount() + 1);
+            }
+        }
+        return result.build();
     }
 
     /** Keeps the log, and the submission without its graph. */

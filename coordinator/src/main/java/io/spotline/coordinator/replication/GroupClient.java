@@ -26,10 +26,12 @@ final class GroupClient {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
 
     /** What a leader knows. {@code commitInfos} has the commit index that each member reported. */
-    record LeaderView(RaftPeer leader, List<RaftPeer> members, List<CommitInfoProto> commitInfos) {
-        long getHighestCommitIndex() {
-            return commitInfos.stream().mapToLong(CommitInfoProto::getCommitIndex).max().orElse(-1);
-        }
+    record LeaderView(
+            RaftPeer leader,
+            String leaderId,
+            long term,
+            List<RaftPeer> members,
+            List<CommitInfoProto> commitInfos) {
 
         long getCommitIndex(String memberId) {
             return commitInfos.stream()
@@ -63,6 +65,8 @@ final class GroupClient {
                     return Optional.of(
                             new LeaderView(
                                     peer,
+                                    info.getRoleInfoProto().getSelf().getId().toStringUtf8(),
+                                    info.getRoleInfoProto().getLeaderInfo().getTerm(),
                                     List.copyOf(info.getGroup().getPeers()),
                                     List.copyOf(info.getCommitInfos())));
                 }

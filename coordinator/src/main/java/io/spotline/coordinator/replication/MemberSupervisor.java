@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ public final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_STUCK_CHECK_COUNT = 50;
+    private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
 
     private final RaftSettings settings;
     private final List<String> addresses;
@@ -43,6 +45,11 @@ public final class MemberSupervisor {
     private boolean isConfirmedByLeader;
     private boolean hasStartedMember;
     private long previousLastIndex;
+    private long checkedTerm;
+
+    /** Present while this process has discarded its storage and has not found a working quorum. */
+    private OptionalLong discardNanos = OptionalLong.empty();
+
     private int stuckCheckCount;
     private String lastProblem = "";
 
@@ -110,7 +117,7 @@ public final class MemberSupervisor {
         GroupDescriptor group = identity.getGroup();
         if (group.getAddressesList().equals(addresses)
                 && identity.getAddress().equals(settings.address().toString())) {
-            startServer(identity, StartupOption.RECOVER);
+            resumeMember(identity);
             return;
         }
         registry.verifyGroup(group);
@@ -118,6 +125,18 @@ public final class MemberSupervisor {
             throw createAddressMismatch("the data directory of " + identity.getAddress(), group);
         }
         dataDirectory.deleteMember();
+    }
+
+    /** A write to a full disk can leave storage that Ratis cannot open again. */
+    private void resumeMember(MemberIdentity identity) throws IOException {
+        try {
+            startServer(identity, StartupOption.RECOVER);
+        } catch (IOException e) {
+            if (e instanceof UnusableStateException) {
+                throw e;
+            }
+            discardMember(e.toString());
+        }
     }
 
     private void startNewMember() throws IOException {
@@ -141,6 +160,14 @@ public final class MemberSupervisor {
             registry.recoverGroup();
             return;
         }
+        if (discardNanos.isPresent()
+                && System.nanoTime() - discardNanos.getAsLong() > REJOIN_TIMEOUT.toNanos()) {
+            // Outdated or damaged disks can leave a group without a quorum that agrees on the log.
+            LOG.warn("no leader has readmitted this coordinator; recovering from the decision log");
+            registry.recoverGroup();
+            discardNanos = OptionalLong.empty();
+            return;
+        }
         GroupClient client = new GroupClient(settings, group);
         Optional<LeaderView> view = client.findLeader();
         if (view.isEmpty()) {
@@ -151,6 +178,7 @@ public final class MemberSupervisor {
         }
         // A new server closes itself if it receives requests for the old id, so remove that first.
         client.setMembers(view.get(), selectOtherMembers(view.get()));
+        discardNanos = OptionalLong.empty();
         formatMember(group, GroupRegistry.createReplacementMemberId(group, settings.address()));
         // The next check would do the same, but until then the group tolerates one loss fewer.
         confirmMembership(Objects.requireNonNull(member));
@@ -190,6 +218,7 @@ public final class MemberSupervisor {
                 identity.getGroup().getGroupEpoch(),
                 settings.address());
         hasStartedMember = true;
+        discardNanos = OptionalLong.empty();
         stuckCheckCount = 0;
         isConfirmedByLeader = false;
         roleListener.run();
@@ -204,6 +233,10 @@ public final class MemberSupervisor {
             discardMember(failure.toString());
             return;
         }
+        // A leader that outdated disks have elected can contradict entries that this member has
+        // applied.
+        isConfirmedByLeader &= current.getTerm() == checkedTerm || current.getTerm() <= 1;
+        checkedTerm = current.getTerm();
         if (current.findLeaderTerm().isPresent()) {
             isConfirmedByLeader = true;
         } else if (!isConfirmedByLeader || !current.isVoter() || !current.isRunning()) {
@@ -238,7 +271,7 @@ public final class MemberSupervisor {
     private void confirmMembership(RaftMember current) throws IOException {
         GroupClient client = new GroupClient(settings, current.getGroup());
         LeaderView view = client.findLeader().orElse(null);
-        if (view == null) {
+        if (view == null || view.term() < current.getTerm()) {
             return;
         }
         RaftPeer self = GroupRegistry.createPeer(current.getMemberId(), settings.address());
@@ -260,15 +293,19 @@ public final class MemberSupervisor {
     /** A leader never resends entries that a member has acknowledged and then lost. */
     private void checkCatchUp(RaftMember current, LeaderView view) throws IOException {
         long lastIndex = current.getLastIndex();
-        isConfirmedByLeader = lastIndex >= view.getHighestCommitIndex();
+        boolean isCaughtUp =
+                lastIndex >= view.getCommitIndex(view.leaderId())
+                        && current.getAppliedTerm() == view.term();
+        isConfirmedByLeader = isCaughtUp && current.hasMembers(view.members());
         boolean isStuck =
                 !isConfirmedByLeader
-                        && lastIndex == previousLastIndex
+                        && (isCaughtUp || lastIndex == previousLastIndex)
                         && current.findLeaderAddress().isPresent();
         previousLastIndex = lastIndex;
         stuckCheckCount = isStuck ? stuckCheckCount + 1 : 0;
         if (stuckCheckCount > MAX_STUCK_CHECK_COUNT) {
-            discardMember("it does not catch up from index " + lastIndex);
+            discardMember(
+                    "its log or its members still differ from the leader's at index " + lastIndex);
         }
     }
 
@@ -279,6 +316,7 @@ public final class MemberSupervisor {
 
     private void discardMember(String reason) throws IOException {
         LOG.warn("discarding the Raft storage of {}: {}", settings.address(), reason);
+        discardNanos = OptionalLong.of(System.nanoTime());
         stopMember();
         dataDirectory.deleteMember();
     }

@@ -12,11 +12,14 @@ import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateCommandResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -67,6 +70,7 @@ public final class RaftMember implements AutoCloseable {
         try {
             server.start();
             division = server.getDivision(group.getGroupId());
+            verifyStoredMembers();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException(
@@ -74,6 +78,35 @@ public final class RaftMember implements AutoCloseable {
                             .formatted(settings.address().getRaftEndpoint(), storageDirectory, e),
                     e);
         }
+    }
+
+    /** Ratis stores its configuration without a checksum. */
+    private void verifyStoredMembers() throws IOException {
+        for (RaftPeer peer : division.getRaftConf().getAllPeers()) {
+            if (findAddress(peer).isEmpty()) {
+                throw new IOException("the stored configuration has the unknown member " + peer);
+            }
+        }
+    }
+
+    /** Compares ids and addresses; {@link RaftPeer#equals} ignores the latter. */
+    boolean hasMembers(List<RaftPeer> members) {
+        return describePeers(division.getRaftConf().getAllPeers()).equals(describePeers(members));
+    }
+
+    private static Set<String> describePeers(Collection<RaftPeer> peers) {
+        return peers.stream()
+                .map(peer -> peer.getId() + "@" + peer.getAddress())
+                .collect(Collectors.toSet());
+    }
+
+    long getTerm() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    /** Returns the term of the last applied entry. */
+    long getAppliedTerm() {
+        return stateMachine.getLastAppliedTermIndex().getTerm();
     }
 
     public MetadataState getState() {

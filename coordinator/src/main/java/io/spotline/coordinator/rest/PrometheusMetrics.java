@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -40,7 +41,11 @@ final class PrometheusMetrics {
                 Map.of(Labels.EMPTY, leader.isPresent() ? 1.0 : 0.0));
         if (leader.isPresent()) {
             metrics.addClusterGauges(leader.get().getClusterStatus());
-            metrics.addJobGauges(leader.get().listJobs().getJobsList());
+            try {
+                metrics.addJobGauges(leader.get().listJobs().getJobsList());
+            } catch (RequestRefusedException _) {
+                // A new leader that cannot reach the store has only the cluster's gauges.
+            }
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics.gauges));

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
@@ -19,6 +20,7 @@ import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateImage;
 import io.spotline.protocol.message.StatePosition;
@@ -68,6 +70,23 @@ class MetadataStateTest {
         assertThat(submitJob(2, "", "s3://b/out2")).isEqualTo(RECORD_OUTCOME_ACCEPTED);
         endJob(1, JobStates.CANCELLED);
         assertThat(submitJob(3, "", "s3://b/out")).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+    }
+
+    @Test
+    void finalReportKeepsCheckpointThatWasSavedAfterItsCreation() {
+        submitJob(1, "", "s3://b/out");
+        JobReport.Builder report =
+                JobReport.newBuilder()
+                        .setState(JobStates.CANCELLED)
+                        .addStages(StageReport.newBuilder().setCheckpointState("pending"));
+        applyRecord(createRecord(1).setCheckpointSaved(CheckpointSaved.getDefaultInstance()));
+
+        applyRecord(createRecord(1).setJobEnded(report));
+
+        JobReport end =
+                state.findJob(1).orElseThrow().records().getLast().getRecord().getJobEnded();
+        assertThat(end.getStages(0).getCheckpointState()).isEqualTo("saved");
+        assertThat(end.getSavedCheckpointCount()).isEqualTo(1);
     }
 
     @Test

@@ -114,6 +114,20 @@ abstract class ObjectStoreContract {
     }
 
     @Test
+    void closesAStreamOnAnInterruptedThread() throws IOException {
+        store.putBytes(base + "large", new byte[4 << 20]);
+        InputStream input = store.openObject(store.headObject(base + "large"), 0);
+        assertThat(input.read()).isZero();
+
+        Thread.currentThread().interrupt();
+        try {
+            input.close();
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+    }
+
+    @Test
     void reportsAnAbsentObject() throws IOException {
         putObjects("directory/file");
         for (String name : List.of("absent", "directory", "directory/file/child")) {

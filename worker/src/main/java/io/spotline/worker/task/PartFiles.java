@@ -8,7 +8,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Checks a sink's part file, which has no checksums of its own, before its upload. */
+/** Checks a sink's part file, which has no checksums of its own, before its upload is reported. */
 final class PartFiles {
     private static final int BUFFER_BYTES = 64 << 10;
 

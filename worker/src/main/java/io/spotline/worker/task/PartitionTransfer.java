@@ -134,6 +134,10 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                             store.putFile(uri, partition.getPath());
                             return uri;
                         });
+        // The file may have been damaged while the store delayed the upload.
+        if (!partitions.verifyPartition(partition)) {
+            return createFailure(TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID);
+        }
         return createSuccess(
                 partition.getInfo().toBuilder().setObjectId(transfer.getTransferId()).build(),
                 null);

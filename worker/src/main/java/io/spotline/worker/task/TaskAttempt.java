@@ -215,7 +215,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     private PartitionInfo uploadPart(PartitionInfo info) throws IOException {
-        PartFiles.verifyPart(outputFile, info);
         String uri =
                 OutputLayout.getAttemptUri(
                         job.getDefinition().getOutputUri(),
@@ -230,6 +229,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                             store.putFile(uri, outputFile);
                             return uri;
                         });
+        // Each retry reads the file again, so only a check after the upload covers the stored
+        // bytes.
+        PartFiles.verifyPart(outputFile, info);
         DataDirectory.deleteTree(outputFile);
         return info.toBuilder().setObjectId(spec.getAttemptId()).build();
     }
