@@ -219,6 +219,10 @@ class CheckTest(unittest.TestCase):
         call = create_call("get", 15, "running", checkpoints=["none", "none"])
         self.assert_violation("checkpoint_reports", "went back", call)
 
+    def test_rejects_partial_stage_list(self) -> None:
+        call = create_call("get", 15, "stalled", checkpoints=[""])
+        self.assert_violation("checkpoint_reports", "only some of the stages", call)
+
     def test_rejects_rerun_of_saved_stage(self) -> None:
         self.assert_violation(
             "no_rollback",

@@ -128,6 +128,9 @@ def check_checkpoint_reports(timeline: Timeline) -> Iterator[str]:
             for call, report in job.observations
             if "checkpoints" in report
         ]
+        if any(len(report["checkpoints"]) != len(job.stages) for _, report in reports):
+            yield f"{job}: a report lists only some of the stages"
+            continue
         for stage in range(len(job.stages)):
             saved_time = min(
                 (

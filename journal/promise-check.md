@@ -1,0 +1,59 @@
+# Checking the promises from outside
+
+## Problem
+
+The modules' tests and the simulator passed, but they were written with the code and share its assumptions. The checker was written
+from the design, the user documentation and the Protocol Buffers schemas. Before its checks were committed, the only product code that
+was read for it was the stand-in's fault endpoint, the launcher and the choice of partition counts. [docs/guarantees.md](../docs/guarantees.md)
+describes it, and has the latest results.
+
+## Bugs found
+
+Measured at commit `63fffbf`: 377 runs on one machine with 40 s of faults each, of which 48 failed. Three more runs were stuck in the
+ways of bugs 5 and 12 when their machines were stopped. The 12 runs on nine machines passed. A seed repeats the choices but not the
+timing. Bugs 1 and 2 were first seen in earlier runs, at `cb2e0d0`.
+
+| # | Violation | Cause | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 1 | A stalled job was `running` after each failover. | The new leader reported no stall while it waited for workers to register. | 13, 18 | `cf6fc0c` |
+| 2 | Status 500, which clients do not repeat, while the leader's disk was full. | Jars are spooled to that disk. | 34, 51, 62 | `f618cc8` |
+| 3 | **A completed output had wrong bytes.** With truncation instead, a valid job failed at its commit. | A part file was verified once, and read again for each retry of its upload. Damage during a store outage got a fresh CRC32C. | 163; 50, 227 | Open |
+| 4 | **No leader, permanently**, after two members restarted with outdated disks. | They elected one of themselves. The third had a higher commit index, so it never followed, and the next fault ended the quorum. | 184, 247, 312 | Open |
+| 5 | A member never started again after its disk was full. On two members, that ended the quorum. | A failed write left Ratis's `raft-meta.conf` unreadable. | 176, 303, 357 | Open |
+| 6 | A restarted member stayed unreachable. | The leader's Ratis proxy for it was in the state `EXCEPTION`, and never recreated. | 89 | Open |
+| 7 | **An acknowledged job got 404**, or was absent from the list. | With the store unreachable, a recovered group answered reads from its empty state. | 45, 135, 263, 282 | Open |
+| 8 | A job that was reported failed, cancelled or completed ran again; a listed job id vanished. | Replies showed records that were not yet in the decision log, and a recovery dropped them. | 50, 147, 171, 220 | Open |
+| 9 | A worker exited when a restore was cancelled. | Closing an S3 stream on an interrupted thread throws an unchecked exception. | 13, 23 | Open |
+| 10 | A checkpoint went from `saved` to `pending` in the final report. | That report was built before a concurrent record was applied. | 5, 45, 269 | Open |
+| 11 | A report listed only some stages while no scheduler ran. | It was copied from the accounting record. | 56, 75, 90 | Open |
+| 12 | **No leader, permanently**, after the coordinators' disks were full for 3 s. | A member whose Raft log had failed was never restarted. | 214, 375 | Open |
+| 13 | A joining member whose disk was full for 3 s never joined. | The same, with a reconfiguration that never ended. | 290 | Open |
+| 14 | `coordinator recover` did not reach running members. | A group with a Raft leader that never became ready did not look for the new epoch. | 312 | Open |
+
+Nearly all needed two faults at once, and several appeared in fewer than 1 run in 100. The first 45 runs found only bugs 1 and 2.
+Kills, partitions and power loss alone found only bugs 1 and 9: the others needed a damaged, full or outdated disk, a recovery or a
+store outage, or were races.
+
+## Choices
+
+| Question | Built | Not built, and why |
+| --- | --- | --- |
+| When was a checkpoint saved? | The checker decodes the decision log, and takes each entry's time from the store's request log. | Polling the API alone: it bounds the time from one side only. |
+| Was a rerun a rollback? | Only if its worker process is younger than the checkpoint. | A grace period: a paused worker starts an old lease arbitrarily late. |
+| Submitting without a JVM | `spotline submit` runs once against a mock, which keeps the graph. | A JVM per submission: about a CPU-second each. |
+| Partitions | A namespace per node; a wrong neighbour entry drops packets silently, in one direction. | Proxies: every process has only one advertised address. |
+| Reading outputs | Through a read-only mount of the store's own directory. | Through the bucket: the reads would use up fault rules. |
+| JVM flags | `-XX:TieredStopAtLevel=1`: 50 CPU-seconds for a run, against 72 (measured once each). | |
+
+## Wrong guesses in the checker
+
+- Faults at fixed random intervals kept the cluster without a leader, so most of them hit nothing. Now 80% wait until the task logs
+  have grown.
+- The first comparison of two reads of an output depended on the order of files, and failed for `spotline get`.
+- The check of checkpoint reports crashed on bug 11, instead of reporting it.
+- One check is stricter than the documentation: it rejects status 500 even on a full disk (bug 2). The product was changed.
+
+## Broken builds
+
+`bin/check-promises mutants` replaces one class in a copy of the installation. At `63fffbf` each of the 19 checks detected its own
+mutant: 18 with the first seed, and `checkpoint_reports` with the second.
