@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The processes that a {@link LocalCluster} starts. The default has no workers. */
 public final class ClusterConfig {
+    private static final double WORKERS_DISK_SHARE = 0.8;
+
     int coordinatorCount = 3;
     int firstSlot;
     int workerCount;
@@ -73,8 +75,23 @@ public final class ClusterConfig {
 
     /** Sets a duration option of the workers, unless an argument has already set it. */
     public ClusterConfig setDefaultWorkerArgument(String name, Duration value) {
+        return setDefaultWorkerArgument(name, Formats.formatDuration(value));
+    }
+
+    /**
+     * Divides {@code usableBytes} among the workers. With its own default, each would count on the
+     * whole disk that they share, and the disk would fill before any copy is evicted.
+     */
+    void divideDiskBudget(long usableBytes) {
+        long budgetMib = (long) (WORKERS_DISK_SHARE * usableBytes / Math.max(1, workerCount)) >> 20;
+        setDefaultWorkerArgument(
+                "--disk-budget",
+                budgetMib < 100_000 ? Math.max(1, budgetMib) + "m" : budgetMib / 1024 + "g");
+    }
+
+    private ClusterConfig setDefaultWorkerArgument(String name, String value) {
         if (workerArguments.stream().noneMatch(argument -> argument.startsWith(name))) {
-            workerArguments.add(name + "=" + Formats.formatDuration(value));
+            workerArguments.add(name + "=" + value);
         }
         return this;
     }

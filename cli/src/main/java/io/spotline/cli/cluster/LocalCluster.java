@@ -157,6 +157,7 @@ public final class LocalCluster implements AutoCloseable {
             @Nullable ClusterDescriptor previous,
             @Nullable Reaper reaper)
             throws IOException {
+        config.divideDiskBudget(Files.getFileStore(directory).getUsableSpace());
         ClusterDescriptor descriptor =
                 ClusterDescriptor.createDescriptor(directory, config, previous);
         descriptor.writeDescriptor(directory);
