@@ -133,3 +133,21 @@ are intact.
 
 The same night showed the first stage being checkpointed for an hour, though restoring it takes as long as reading the input again.
 A checkpoint now has to protect 1.2 times its upload time.
+
+## The first runs on real processes
+
+Measured, time-scaled (S = 425); docs/cost-model.md has the table. The targets are 1.05x on `calm` and 1.15x on `steady` and `peak`;
+the runs gave 1.24x to 1.38x, 1.58x and 2.69x. The cold history nights took 38.2 s (`calm`, 48 GB copied), 37.4 s (`steady`) and
+66.8 s (`peak`, 102 GB).
+
+Recomputation explains little: 2.5 to 5.9 of the 120 to 300 extra worker-seconds on `calm` and `steady`. The `calm` nights put the
+cost of a copy at 6 to 10 worker-seconds per GB, revocations included, where the policy assumes 2. So it probably makes far too many,
+and the simulator, given 1.5, is too optimistic. Fresh page cache on ext4 is the likely cause, since the same job is much faster on
+tmpfs; this was not profiled.
+
+The run after the `peak` night, the first with the `crash` trace, ended without a report, and its log was not kept. Each worker then
+took 80% of the shared disk's free space (77 GB) as its own budget, and `peak` had already copied 90 to 102 GB, so a full disk is the
+suspect. Local clusters now divide the disk. Whether that was the cause is not confirmed.
+
+Next: let workers measure the cost of a copy, put the disks on tmpfs or on 24 machines so that a larger input brings S toward 60, and
+calibrate the simulator from those runs.
