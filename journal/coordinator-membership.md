@@ -54,3 +54,17 @@ replacements, process start to first vote went from 2.42 to 2.81 s to 1.74 to 2.
 the optimizing compiler did not shorten it.
 
 Until the replacement votes, a group of three cannot survive a second loss.
+
+## Open: groups that stay without a leader
+
+The promise check found three faults that are not fixed. None lost acknowledged data or gave a wrong output.
+
+| Seeds | Fault |
+| --- | --- |
+| 214, 375 | After a full disk, a member's Raft log stays failed while the member still votes. With two or three such members no leader becomes ready. |
+| 290 | A joining member whose disk was full stays `joining`. |
+| 312 | `coordinator recover` does not reach running coordinators while the old group has no working leader. |
+
+The branch `raft-storage-healing` (f4e8a37) restarts failed logs and keeps a checksummed copy of Ratis's configuration file. Three
+runs with full disks passed on it, but its own test `recoversWhenNoQuorumAcceptsTheLeadersLog` fails in one of two cases, so it is
+not merged.
