@@ -36,7 +36,7 @@ All simulated, shared store, seed 1.
 
 The wrong guess was that CPU would set the size. It is disk: copies cost almost no time in a stage that waits, so the policy takes
 nine, and has no term for the workers that hold them. Two copies save 3 points more, but a burst makes the job read input again,
-and wall time matters most. The first row also regrew 110 s later than intended, because running tasks were counted as half read;
+and wall time matters most. The first row also regrew 78 s later, because running tasks were counted as half read;
 they now count by the bytes reported. The two changes were not measured apart; the later regrowth favors the first row.
 
 The floor of an eighth of the fleet was not measured: the simulator does not model a sender's link, and the workers that stay must
