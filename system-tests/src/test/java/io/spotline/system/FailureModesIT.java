@@ -13,6 +13,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.storage.OutputLayout;
 import io.spotline.system.jobs.DeepChainJob;
+import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SkewedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +116,29 @@ class ApiClientTest {
             assertThat(client.getJob(JOB_ID).getJobId()).isEqualTo(JOB_ID);
         }
         assertThat(paths).containsOnlyOnce("/v1/jobs/" + JOB_ID);
+    }
+
+    @Test
+    void awaitsJobBeyondTheRetryTimeoutWhileTheLeaderWaitsForTheStore() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        CoordinatorAddress leader =
+                startServer(
+                        exchange -> {
+                            int requestIndex = requestCount.getAndIncrement();
+                            if (requestIndex == 0 || requestIndex > 30) {
+                                sendReply(
+                                        exchange,
+                                        200,
+                                        requestIndex == 0 ? REPORT : "{\"state\": \"completed\"}");
+                            } else {
+                                sendReply(exchange, 503, "{\"code\": \"store_unreachable\"}");
+                            }
+                        });
+
+        try (ApiClient client =
+                new ApiClient(List.of(leader), credentials, Duration.ofSeconds(1))) {
+            assertThat(client.awaitJob(JOB_ID, null, _ -> {}).getState()).isEqualTo("completed");
+        }
     }
 
     @Test
