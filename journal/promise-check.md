@@ -17,15 +17,15 @@ timing. Bugs 1 and 2 were first seen in earlier runs, at `cb2e0d0`.
 | --- | --- | --- | --- | --- |
 | 1 | A stalled job was `running` after each failover. | The new leader reported no stall while it waited for workers to register. | 13, 18 | `cf6fc0c` |
 | 2 | Status 500, which clients do not repeat, while the leader's disk was full. | Jars are spooled to that disk. | 34, 51, 62 | `f618cc8` |
-| 3 | **A completed output had wrong bytes.** With truncation instead, a valid job failed at its commit. | A part file was verified once, and read again for each retry of its upload. Damage during a store outage got a fresh CRC32C. | 163; 50, 227 | Open |
-| 4 | **No leader, permanently**, after two members restarted with outdated disks. | They elected one of themselves. The third had a higher commit index, so it never followed, and the next fault ended the quorum. | 184, 247, 312 | Open |
-| 5 | A member never started again after its disk was full. On two members, that ended the quorum. | A failed write left Ratis's `raft-meta.conf` unreadable. | 176, 303, 357 | Open |
-| 6 | A restarted member stayed unreachable. | The leader's Ratis proxy for it was in the state `EXCEPTION`, and never recreated. | 89 | Open |
-| 7 | **An acknowledged job got 404**, or was absent from the list. | With the store unreachable, a recovered group answered reads from its empty state. | 45, 135, 263, 282 | Open |
-| 8 | A job that was reported failed, cancelled or completed ran again; a listed job id vanished. | Replies showed records that were not yet in the decision log, and a recovery dropped them. | 50, 147, 171, 220 | Open |
-| 9 | A worker exited when a restore was cancelled. | Closing an S3 stream on an interrupted thread throws an unchecked exception. | 13, 23 | Open |
-| 10 | A checkpoint went from `saved` to `pending` in the final report. | That report was built before a concurrent record was applied. | 5, 45, 269 | Open |
-| 11 | A report listed only some stages while no scheduler ran. | It was copied from the accounting record. | 56, 75, 90 | Open |
+| 3 | **A completed output had wrong bytes.** With truncation instead, a valid job failed at its commit. | A part file was verified once, and read again for each retry of its upload. Damage during a store outage got a fresh CRC32C. | 163; 50, 227 | `07b1746` |
+| 4 | **No leader, permanently**, after two members restarted with outdated disks. | They elected one of themselves. The third had a higher commit index, so it never followed, and the next fault ended the quorum. | 184, 247, 312 | `07b1746` |
+| 5 | A member never started again after its disk was full. On two members, that ended the quorum. | A failed write left Ratis's `raft-meta.conf` unreadable. | 176, 303, 357 | `07b1746` |
+| 6 | A restarted member stayed unreachable. | The leader's Ratis proxy for it was in the state `EXCEPTION`, and never recreated. | 89 | `07b1746` |
+| 7 | **An acknowledged job got 404**, or was absent from the list. | With the store unreachable, a recovered group answered reads from its empty state. | 45, 135, 263, 282 | `07b1746` |
+| 8 | A job that was reported failed, cancelled or completed ran again; a listed job id vanished. | Replies showed records that were not yet in the decision log, and a recovery dropped them. | 50, 147, 171, 220 | `07b1746` |
+| 9 | A worker exited when a restore was cancelled. | Closing an S3 stream on an interrupted thread throws an unchecked exception. | 13, 23 | `07b1746` |
+| 10 | A checkpoint went from `saved` to `pending` in the final report. | That report was built before a concurrent record was applied. | 5, 45, 269 | `07b1746` |
+| 11 | A report listed only some stages while no scheduler ran. | It was copied from the accounting record. | 56, 75, 90 | `07b1746` |
 | 12 | **No leader, permanently**, after the coordinators' disks were full for 3 s. | A member whose Raft log had failed was never restarted. | 214, 375 | Open |
 | 13 | A joining member whose disk was full for 3 s never joined. | The same, with a reconfiguration that never ended. | 290 | Open |
 | 14 | `coordinator recover` did not reach running members. | A group with a Raft leader that never became ready did not look for the new epoch. | 312 | Open |
@@ -33,6 +33,18 @@ timing. Bugs 1 and 2 were first seen in earlier runs, at `cb2e0d0`.
 Nearly all needed two faults at once, and several appeared in fewer than 1 run in 100. The first 45 runs found only bugs 1 and 2.
 Kills, partitions and power loss alone found only bugs 1 and 9: the others needed a damaged, full or outdated disk, a recovery or a
 store outage, or were races.
+
+## The repeat
+
+At `16b7244`, 5 of 200 runs on one machine and 1 of 12 on nine machines failed. Of the bugs above, 12 to 14 were still unfixed; no run
+ended without a leader. The new violations are open, and their causes are not confirmed.
+
+| # | Violation | Seeds | Suspected cause |
+| --- | --- | --- | --- |
+| 15 | A final report shows a checkpoint as `saved` that the decision log lacks. | 9, 124, 1005; also 45 in a separate run | The fix of bug 10: it did not occur before. |
+| 16 | A finished task ran again in a run that killed only coordinators. | 39 | Unknown. |
+| 17 | A member stayed unreachable. | 100 | Unknown; bugs 5, 6 and 12 have this symptom. |
+| 18 | A repaired checkpoint is not counted in the report. | 200 | A counter that was lost in a failover. |
 
 ## Choices
 
