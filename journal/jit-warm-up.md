@@ -45,3 +45,33 @@ Codecs are generated per record type, but operators are shared classes. The firs
 sites monomorphic and let escape analysis remove rows. It was not built, so this is an estimate: a few nanoseconds per call on 555
 million rows is about 10 CPU seconds in total, whereas one more second of compilation per worker is 24. Measure it again for
 long-running jobs on large workers, where compilation is negligible.
+
+## Real workers, and a cache of their own
+
+The shared ahead-of-time cache came from a whole cluster in one JVM. A worker's compilation log showed the result: C2 compiled elliptic
+curves, manifest parsing and the class file API, apparently because they had been hot in training. Workers now have their own cache
+(66 MB instead of 114), recorded by a real worker process that runs word count and `OperatorTour`, with high C2 thresholds.
+
+Measured: `large`, policy `lineage`, ext4, one run per row on an otherwise idle VM whose host was busy at times. CPU-seconds are sums
+over the workers. Wall times vary too much to compare single rows; the C2 column is stable.
+
+| workers | cache | flags | wall | task CPU | C2 CPU | CPU to start a worker |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 × 1 | shared | none | 44.0 (first run of the VM), 52.5 (busy host) | 426, 376 | 201, 226 | 3.4, 3.2 |
+| 24 × 1 | shared | inlining and thresholds | 26.9 | 350 | 72 | 2.4 |
+| 24 × 1 | own | none | 29.2 | 318 | 212 | 1.9 |
+| 24 × 1 | own | inlining only | 23.6 | 336 | 103 | 1.8 |
+| 24 × 1 | **own** | **inlining and thresholds** | 21.2 | 314 | 68 | 1.7 |
+| 24 × 1 | own, trained with default flags | inlining and thresholds | 23.7 | 377 | 87 | 2.1 |
+| 24 × 1 | own, profiles ignored | inlining and thresholds | 38.4 (busy host) | 376 | 83 | 1.9 |
+| 8 × 3 | shared | none | 26.2 | 384 | 88 | 3.0 |
+| 8 × 3 | **own** | **none** | 22.3 | 368 | 87 | 2.1 |
+| 8 × 3 | own | inlining and thresholds | 23.6 | 405 | 27 | 1.8 |
+
+So the flags apply only to workers with one or two cores. The guess that varied training profiles would cut C2's time was wrong: 212
+against 201 and 226. The cache shortens the start, and the flags save the compilation. The time until a replacement worker finishes
+its first task was not measured.
+
+Limited inlining costs warm code. A shuffle of 17-byte rows took 66 and 57 ns per row (map and reduce side), against 43 and 32 with
+default inlining, in one run each. On the pipeline under load, default inlining with high thresholds took 18.7, 26.3 and 27.8 s, against
+19.6, 21.2 and 24.4 s, with about twice the C2 time.

@@ -61,3 +61,9 @@ A profile of `large` on 12 threads in one JVM, before the staged scatter (427 CP
 The file writes cost 4 CPU seconds per GB there, but 0.3 in a loop that rewrites 1 GB, and 0.08 when it overwrites existing files.
 The likely cause is the VM's first access to fresh pages. Recycling the files of deleted partitions is untried. The final code took
 327 CPU seconds on 8 threads with transparent huge pages, a difference that cannot be attributed to one change.
+
+## Prefetching sorted entries: dropped
+
+The first access to a sorted entry takes about 5% of task time. Loading the next 64 entries in one loop should overlap those cache
+misses. Measured under load, reduce side, three runs each: 43, 50 and 56 ns per 17-byte row against 51, 59 and 59, but 163, 191 and
+207 ns per 177-byte row against 160, 188 and 190. Neither difference exceeds the noise.
