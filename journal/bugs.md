@@ -21,3 +21,6 @@ Each row is a fault that was found after the code was first written, with its ca
 | A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
 | A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
 | A saved checkpoint was `pending` in the final report (seeds 5, 45). | It was saved between the report's creation and its commit. | The state machine corrects the report. | `MetadataStateTest.finalReportKeepsCheckpoint*` |
+
+- A failed write of a snapshot or the identity file, as on a full disk, still replaced the old file, because Ratis's atomic stream
+  renames on close. The write is now aborted. Found by reading; it has no regression test.

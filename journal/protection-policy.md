@@ -151,3 +151,6 @@ suspect. Local clusters now divide the disk. Whether that was the cause is not c
 
 Next: let workers measure the cost of a copy, put the disks on tmpfs or on 24 machines so that a larger input brings S toward 60, and
 calibrate the simulator from those runs.
+
+One later `crash` run with the divided disk (seed 1, no history, S = 425, beside a build) completed with the right digests: 96.3 s,
+2,135 billed worker-seconds (about 4.1x), 78 revocations and 122 GB of copies.

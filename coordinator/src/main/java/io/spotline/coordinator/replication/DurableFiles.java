@@ -3,7 +3,6 @@ package io.spotline.coordinator.replication;
 import com.google.protobuf.MessageLite;
 import io.spotline.coordinator.metadata.StoredFormat;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.apache.ratis.util.AtomicFileOutputStream;
@@ -13,9 +12,16 @@ final class DurableFiles {
     private DurableFiles() {}
 
     static void writeMessage(Path file, MessageLite message) throws IOException {
-        try (OutputStream output = new AtomicFileOutputStream(file.toFile())) {
-            output.write(StoredFormat.encodeMessage(message));
+        byte[] content = StoredFormat.encodeMessage(message);
+        AtomicFileOutputStream output = new AtomicFileOutputStream(file.toFile());
+        try {
+            output.write(content);
+        } catch (IOException e) {
+            // Closing would replace the file with the truncated content.
+            output.abort();
+            throw e;
         }
+        output.close();
         syncDirectory(file.resolveSibling("."));
     }
 
