@@ -402,6 +402,7 @@ class GroupFailureTest {
 
         assertThatThrownBy(group.getMember(follower)::awaitTermination)
                 .hasMessageContaining("unknown member");
+        group.stopMember(follower);
         assertThat(group.listJobIds()).containsExactly(jobId);
     }
 
