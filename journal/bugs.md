@@ -24,3 +24,9 @@ Each row is a fault that was found after the code was first written, with its ca
 
 - A failed write of a snapshot or the identity file, as on a full disk, still replaced the old file, because Ratis's atomic stream
   renames on close. The write is now aborted. Found by reading; it has no regression test.
+
+## Open: tasks repeat after `coordinator recover`
+
+`RecoveryIT.keepsWorkersPartitionsAfterRecoveryOfAllCoordinators` failed once at 2114462, with four test JVMs and other clusters on
+the machine. The output was right, but 3 of 8 and 2 of 7 finished tasks ran again. That is about one worker's share, so a worker may
+have registered after the new leader stopped waiting. The cause is not confirmed, and the test is unchanged.
