@@ -21,12 +21,9 @@ Each row is a fault that was found after the code was first written, with its ca
 | A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
 | A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
 | A saved checkpoint was `pending` in the final report (seeds 5, 45). | It was saved between the report's creation and its commit. | The state machine corrects the report. | `MetadataStateTest.finalReportKeepsCheckpoint*` |
+| A final report showed a checkpoint as `saved` that the decision log lacked (seeds 9, 45, 124, 1005). | The job's end dropped its checkpoint records from the state before the next log entry was made from it. | They stay until the job is cleaned. While the end is not logged, replies show unlogged checkpoints as `pending`. | `MetadataStateTest.logsCheckpointsOfFinalReport*`, `CheckpointDecisionTest.hidesCheckpoint*` |
+| Finished tasks ran again after `coordinator recover` (`RecoveryIT`), and after a failover (seed 39, whose history was not kept). | A new leader waited for a *number* of workers, stored in the statistics record. An import of statistics, as in that test, set it to 0. A job that ended during the wait set it to the workers seen so far. A worker that registered twice, or was not yet counted, stood in for another. | A record of its own lists the workers' ids at every change, and never during the wait. | `FailoverTest.awaits*`, `countsRepeatedRegistrationOnce` |
+| A repaired checkpoint was not counted in the report (seed 200). | The count was only in the accounting record, which follows up to 1 s after the repair's record. | The count is at least the number of repair records. | `FailoverTest.countsRepair*` |
 
 - A failed write of a snapshot or the identity file, as on a full disk, still replaced the old file, because Ratis's atomic stream
   renames on close. The write is now aborted. Found by reading; it has no regression test.
-
-## Open: tasks repeat after `coordinator recover`
-
-`RecoveryIT.keepsWorkersPartitionsAfterRecoveryOfAllCoordinators` failed once at 2114462, with four test JVMs and other clusters on
-the machine. The output was right, but 3 of 8 and 2 of 7 finished tasks ran again. That is about one worker's share, so a worker may
-have registered after the new leader stopped waiting. The cause is not confirmed, and the test is unchanged.

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
@@ -56,6 +57,41 @@ class CheckpointDecisionTest {
         @Override
         public List<WorkerStatus> createWorkerStatuses(long nowMicros) {
             return List.of();
+        }
+    }
+
+    @Test
+    void hidesCheckpointOfFinalReportUntilItIsInDecisionLog(@TempDir Path directory)
+            throws Exception {
+        ScriptedScheduler scheduler = new ScriptedScheduler();
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.schedulerFactory = _ -> scheduler;
+            group.startAllMembers();
+            String jobId = group.submitJob("output");
+            MetadataRecord base =
+                    MetadataRecord.newBuilder().setJobId(Identifiers.parseId(jobId)).build();
+            JobReport.Builder end =
+                    JobReport.newBuilder()
+                            .setState("failed")
+                            .addStages(StageReport.newBuilder().setCheckpointState("pending"));
+
+            group.store.refusesConditionalWrites = true;
+            scheduler.commands.add(
+                    new SchedulerCommand.ProposeRecords(
+                            List.of(
+                                    base.toBuilder()
+                                            .setCheckpointSaved(
+                                                    CheckpointSaved.getDefaultInstance())
+                                            .build(),
+                                    base.toBuilder().setJobEnded(end).build())));
+            waitUntil("the job ends", () -> scheduler.recordKinds.contains(RecordCase.JOB_ENDED));
+            JobReport stalled = group.getJob(jobId);
+            assertThat(stalled.getStages(0).getCheckpointState()).isEqualTo("pending");
+            assertThat(stalled.getSavedCheckpointCount()).isZero();
+
+            group.store.refusesConditionalWrites = false;
+            waitUntil("the end is logged", () -> group.getJob(jobId).getState().equals("failed"));
+            assertThat(group.getJob(jobId).getStages(0).getCheckpointState()).isEqualTo("saved");
         }
     }
 

@@ -105,7 +105,7 @@ class GroupFailureTest {
         request.getOptionsBuilder().setMinWorkerCount(2);
         String jobId = group.submitJob(request);
         try (ScriptedWorker _ = connectToLeader(group, createRegistration(1))) {
-            waitUntil("the worker count is replicated", this::hasRecordedWorker);
+            waitUntil("the worker is replicated", this::hasRecordedWorker);
             group.stopMember(leader);
         }
 
@@ -117,7 +117,7 @@ class GroupFailureTest {
         group.submitJob("other");
         DecisionLog log = createDecisionLog();
         return log.replayEntries(log.readLastEntry(0)).getRecordsList().stream()
-                .anyMatch(record -> record.getRecord().getStatistics().getWorkerCount() == 1);
+                .anyMatch(record -> record.getRecord().getFleetChanged().getWorkerIdsCount() == 1);
     }
 
     private DecisionLog createDecisionLog() {

@@ -148,6 +148,10 @@ final class CheckpointTransfers {
     void applyRepair(StageRun stage, CheckpointRepaired record) {
         Partition partition = stage.partitions.get(record.getPartitionIndex());
         partition.objectId = record.getObjectId();
+        // The leader that counted the corruption can die before its next accounting record.
+        JobRun job = stage.job;
+        job.counters.setCorruptCheckpointPartitionCount(
+                Math.max(job.counters.getCorruptCheckpointPartitionCount(), ++job.repairCount));
         unsavedPartitions.remove(partition);
         lineage.markChanged(partition);
     }

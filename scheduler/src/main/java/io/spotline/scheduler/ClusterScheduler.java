@@ -1,6 +1,7 @@
 package io.spotline.scheduler;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.FleetChanged;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
@@ -43,7 +44,8 @@ public final class ClusterScheduler implements Scheduler {
     private @Nullable RegistrationGrace grace;
 
     private RevocationStatistics inheritedStatistics = RevocationStatistics.getDefaultInstance();
-    private int recordedWorkerCount;
+    private FleetChanged recordedFleet = FleetChanged.getDefaultInstance();
+    private boolean hasFleetChanged = true;
     private long nextHousekeepingMicros;
     private long nextRetryMicros;
     private long nextAccountingMicros;
@@ -74,9 +76,13 @@ public final class ClusterScheduler implements Scheduler {
             case SchedulerEvent.WorkerRegistered(Registration registration) ->
                     registerWorker(registration);
             case SchedulerEvent.WorkerLost(long workerId) -> {
+                startLeading();
                 WorkerState worker = fleet.findWorker(workerId);
                 if (worker != null) {
                     lifecycle.removeWorker(worker);
+                    hasFleetChanged = true;
+                } else if (grace != null) {
+                    grace.noteLoss(workerId);
                 }
             }
             case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
@@ -98,7 +104,9 @@ public final class ClusterScheduler implements Scheduler {
             parts.estimator.resumeObservation(nowMicros);
             for (JobRun job : jobsById.values()) {
                 job.counters.setLeaderChangeCount(job.counters.getLeaderChangeCount() + 1);
-                grace = new RegistrationGrace(config, inheritedStatistics, nowMicros);
+                grace =
+                        new RegistrationGrace(
+                                config, recordedFleet, inheritedStatistics, nowMicros);
             }
         }
     }
@@ -106,12 +114,12 @@ public final class ClusterScheduler implements Scheduler {
     private void registerWorker(Registration registration) {
         startLeading();
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
-
+        hasFleetChanged = true;
         workerEvents.adoptInventory(worker, registration);
         if (grace == null) {
             subscribeAdoptedAttempts(worker);
         } else {
-            grace.noteRegistration(registration, outbox.getNowMicros());
+            grace.noteRegistration(worker.id, outbox.getNowMicros());
         }
     }
 
@@ -166,8 +174,9 @@ public final class ClusterScheduler implements Scheduler {
                 && (!hasStarted || record.getStatistics().getSchedulerId() != schedulerId)) {
             parts.estimator.importStatistics(record.getStatistics());
             parts.bandwidth.setBytesPerSecond(record.getStatistics().getStoreBytesPerSecond());
-            recordedWorkerCount = record.getStatistics().getWorkerCount();
             inheritedStatistics = record.getStatistics();
+        } else if (record.hasFleetChanged() && !hasStarted) {
+            recordedFleet = record.getFleetChanged();
         } else if (job != null) {
             applyJobRecord(job, record);
         }
@@ -213,7 +222,7 @@ public final class ClusterScheduler implements Scheduler {
                 job.isCommitDecided = true;
             }
             case JOB_ENDED -> endJob(job);
-            case JOB_SUBMITTED, PRICE_CHANGED, STATISTICS, RECORD_NOT_SET -> {}
+            case JOB_SUBMITTED, PRICE_CHANGED, STATISTICS, FLEET_CHANGED, RECORD_NOT_SET -> {}
         }
     }
 
@@ -272,9 +281,8 @@ public final class ClusterScheduler implements Scheduler {
                 nextHousekeepingMicros = nowMicros + HOUSEKEEPING_INTERVAL_MICROS;
                 runHousekeeping(nowMicros);
             }
-            // A burst can take the leader next, so losses are replicated at once.
-            if (fleet.getWorkerCount() < recordedWorkerCount) {
-                proposeAccounting();
+            if (hasFleetChanged) {
+                proposeFleet();
             }
             runPass();
         }
@@ -330,9 +338,19 @@ public final class ClusterScheduler implements Scheduler {
         }
         if (!jobsById.isEmpty() && nowMicros >= nextAccountingMicros) {
             proposeAccounting();
-        } else if (fleet.getWorkerCount() > recordedWorkerCount) {
-            proposeStatistics();
         }
+    }
+
+    private void proposeFleet() {
+        hasFleetChanged = false;
+        // A burst can take the leader next, so losses are replicated at once.
+        if (fleet.getWorkerCount() < recordedFleet.getWorkerIdsCount()) {
+            proposeAccounting();
+        }
+        FleetChanged.Builder record = FleetChanged.newBuilder();
+        fleet.getWorkers().forEach(worker -> record.addWorkerIds(worker.id));
+        recordedFleet = record.build();
+        outbox.proposeRecord(0, MetadataRecord.newBuilder().setFleetChanged(recordedFleet));
     }
 
     private void proposeAccounting() {
@@ -344,7 +362,6 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void proposeStatistics() {
-        recordedWorkerCount = fleet.getWorkerCount();
         outbox.proposeRecord(
                 0,
                 MetadataRecord.newBuilder()
@@ -352,7 +369,6 @@ public final class ClusterScheduler implements Scheduler {
                                 parts.estimator
                                         .exportStatistics()
                                         .setSchedulerId(schedulerId)
-                                        .setWorkerCount(recordedWorkerCount)
                                         .setStoreBytesPerSecond(
                                                 parts.bandwidth.getBytesPerSecond())));
     }

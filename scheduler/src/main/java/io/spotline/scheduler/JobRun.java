@@ -67,6 +67,7 @@ final class JobRun {
     int maxDepth;
     int savedCheckpointCount;
     long savedCheckpointBytes;
+    int repairCount;
     int completedStageCount;
     long usefulMicros;
     double nextForecastSeconds;

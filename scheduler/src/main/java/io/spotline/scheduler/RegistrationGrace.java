@@ -1,7 +1,9 @@
 package io.spotline.scheduler;
 
-import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.FleetChanged;
 import io.spotline.protocol.message.RevocationStatistics;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * A new leader's wait for the previous leader's workers. Scheduling before they have reported their
@@ -16,23 +18,26 @@ final class RegistrationGrace {
 
     private final SchedulerConfig config;
     private final int inheritedLossCount;
-    private int awaitedWorkerCount;
+    private final Set<Long> awaitedWorkerIds;
     private int returnedWorkerCount;
+    private int lostWorkerCount;
     private long endMicros;
     private long lastReturnMicros;
 
-    /** {@code statistics} is the previous leader's last record of them. */
-    RegistrationGrace(SchedulerConfig config, RevocationStatistics statistics, long nowMicros) {
+    /** {@code fleet} and {@code statistics} are the previous leader's last records. */
+    RegistrationGrace(
+            SchedulerConfig config,
+            FleetChanged fleet,
+            RevocationStatistics statistics,
+            long nowMicros) {
         this.config = config;
-        awaitedWorkerCount = statistics.getWorkerCount();
+        awaitedWorkerIds = new HashSet<>(fleet.getWorkerIdsList());
         inheritedLossCount = statistics.getRecentLossCount();
         endMicros = nowMicros + config.registrationGraceMicros();
     }
 
-    void noteRegistration(Registration registration, long nowMicros) {
-        if (registration.getLeaderEpoch() > 0
-                && registration.getLeaderEpoch() < config.leaderEpoch()) {
-            awaitedWorkerCount--;
+    void noteRegistration(long workerId, long nowMicros) {
+        if (awaitedWorkerIds.remove(workerId)) {
             returnedWorkerCount++;
             lastReturnMicros = nowMicros;
             // A large fleet can need longer than the period to register.
@@ -43,19 +48,21 @@ final class RegistrationGrace {
         }
     }
 
-    boolean isOver(long nowMicros) {
-        if (config.autoscaling().isEnabled()) {
-            // The recorded worker count lags behind a growing fleet.
-            return nowMicros >= endMicros;
+    void noteLoss(long workerId) {
+        if (awaitedWorkerIds.remove(workerId)) {
+            lostWorkerCount++;
         }
+    }
+
+    boolean isOver(long nowMicros) {
         // In the middle of a burst, workers that do not follow the others at once are probably
         // gone.
         boolean hasBurstTakenRest =
                 inheritedLossCount >= 2
-                        && 3 * returnedWorkerCount >= awaitedWorkerCount
+                        && 3 * returnedWorkerCount >= awaitedWorkerIds.size()
                         && nowMicros - lastReturnMicros
                                 > config.registrationGraceMicros() / BURST_SILENCE_DIVISOR;
-        return awaitedWorkerCount <= 0 || nowMicros >= endMicros || hasBurstTakenRest;
+        return awaitedWorkerIds.isEmpty() || nowMicros >= endMicros || hasBurstTakenRest;
     }
 
     /**
@@ -65,7 +72,7 @@ final class RegistrationGrace {
         for (int count = 0; count < inheritedLossCount; count++) {
             estimator.recordLoss(nowMicros, 0, "", false);
         }
-        for (int count = 0; count < awaitedWorkerCount; count++) {
+        for (int count = 0; count < lostWorkerCount + awaitedWorkerIds.size(); count++) {
             lifecycle.recordRevocation(0, "", false, "a worker during the change of leader");
         }
     }

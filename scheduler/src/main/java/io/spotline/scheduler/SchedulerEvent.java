@@ -11,7 +11,10 @@ public sealed interface SchedulerEvent {
 
     record WorkerReported(long workerId, WorkerReport report) implements SchedulerEvent {}
 
-    /** The worker's connection ended or timed out. The worker may register again. */
+    /**
+     * The worker's connection ended or timed out. The worker may register again. For a worker that
+     * has not registered, this ends a new leader's wait for it.
+     */
     record WorkerLost(long workerId) implements SchedulerEvent {}
 
     /**

@@ -32,6 +32,7 @@ import java.util.Map;
  */
 final class ScriptedCluster {
     static final long JOB_ID = 7;
+    static final long GRACE_MICROS = 1_000_000;
 
     record Lease(long workerId, TaskSpec task) {
         int getStageIndex() {
@@ -42,15 +43,43 @@ final class ScriptedCluster {
     final Deque<Lease> leases = new ArrayDeque<>();
     final List<MetadataRecord> records = new ArrayList<>();
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
-    private final Scheduler scheduler =
-            new ClusterScheduler(new SchedulerConfig(1, 1, 1_000_000, 10_000, 1_000_000_000));
+    private long leaderEpoch = 1;
+    private Scheduler scheduler = createScheduler();
     private long nowMicros = 1_000_000;
+
+    private Scheduler createScheduler() {
+        return new ClusterScheduler(
+                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000_000));
+    }
+
+    /** Starts a scheduler from the committed records. No worker is registered with it. */
+    void replaceLeader() {
+        leaderEpoch++;
+        leases.clear();
+        scheduler = createScheduler();
+        for (MetadataRecord record : records) {
+            scheduler.handleEvent(nowMicros, new SchedulerEvent.RecordCommitted(record));
+        }
+        advanceTime(0);
+    }
+
+    void advanceTime(long micros) {
+        nowMicros += micros;
+        deliverEvent(new SchedulerEvent.StoreReachabilityChanged(true));
+    }
+
+    /** Commits a record that the scheduler has not proposed. */
+    void commitRecord(MetadataRecord.Builder record) {
+        records.add(record.setTimeMicros(nowMicros).build());
+        deliverEvent(new SchedulerEvent.RecordCommitted(records.getLast()));
+    }
 
     void addWorker(long workerId, int slotCount) {
         Registration.Builder registration =
                 Registration.newBuilder()
                         .setPeer(Peer.newBuilder().setWorkerId(workerId))
                         .setSlotCount(slotCount)
+                        .setLeaderEpoch(leaderEpoch - 1)
                         .setPool("pool-" + workerId % 2);
         deliverEvent(new SchedulerEvent.WorkerRegistered(registration.build()));
     }
@@ -87,13 +116,7 @@ final class ScriptedCluster {
                         .setGraph(graph)
                         .setOptions(JobOptions.newBuilder().setPolicy(policy.getName()));
         submission.getDefinitionBuilder().setJobId(JOB_ID);
-        deliverEvent(
-                new SchedulerEvent.RecordCommitted(
-                        MetadataRecord.newBuilder()
-                                .setJobId(JOB_ID)
-                                .setTimeMicros(nowMicros)
-                                .setJobSubmitted(submission)
-                                .build()));
+        commitRecord(MetadataRecord.newBuilder().setJobId(JOB_ID).setJobSubmitted(submission));
     }
 
     /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */

@@ -134,7 +134,7 @@ final class DecisionWriter {
 
     /**
      * Has the record with {@code sequence} logged soon. Nothing waits for it, but a recovery keeps
-     * only the partitions that derive from logged records.
+     * only the partitions that derive from logged records, and waits only for logged workers.
      */
     void requestDeferredFlush(long sequence) {
         deferredSequence = sequence;

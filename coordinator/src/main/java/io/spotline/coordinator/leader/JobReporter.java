@@ -49,14 +49,34 @@ final class JobReporter {
         JobReport report = createReport(job.get());
         long decisionSequence =
                 leader.getState().findJob(jobId).map(JobMetadata::getDecisionSequence).orElse(0L);
-        return Optional.of(
-                awaitLogged(decisionSequence)
-                        ? report
-                        : report.toBuilder()
-                                .setState(JobStates.STALLED)
-                                .setStallReason(STORE_STALL_REASON)
-                                .clearFailure()
-                                .build());
+        if (awaitLogged(decisionSequence)) {
+            return Optional.of(report);
+        }
+        JobReport.Builder stalled =
+                report.toBuilder()
+                        .setState(JobStates.STALLED)
+                        .setStallReason(STORE_STALL_REASON)
+                        .clearFailure();
+        leader.getState()
+                .findJob(jobId)
+                .ifPresent(ended -> hideUnloggedCheckpoints(ended, stalled));
+        return Optional.of(stalled.build());
+    }
+
+    /** A final report lists every replicated checkpoint as saved. */
+    private void hideUnloggedCheckpoints(JobMetadata job, JobReport.Builder report) {
+        long loggedSequence = leader.getDecisions().getLoggedSequence();
+        for (StateRecord retained : job.records()) {
+            if (retained.getRecord().hasCheckpointSaved()
+                    && retained.getSequence() > loggedSequence) {
+                int stageIndex = retained.getRecord().getCheckpointSaved().getStageIndex();
+                if (stageIndex < report.getStagesCount()
+                        && report.getStages(stageIndex).getCheckpointState().equals("saved")) {
+                    report.getStagesBuilder(stageIndex).setCheckpointState("pending");
+                    report.setSavedCheckpointCount(report.getSavedCheckpointCount() - 1);
+                }
+            }
+        }
     }
 
     private boolean awaitLogged(long sequence) throws IOException, InterruptedException {

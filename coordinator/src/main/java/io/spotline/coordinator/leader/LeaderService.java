@@ -217,9 +217,9 @@ public final class LeaderService {
         awaitDecision();
     }
 
-    /** A scheduler ignores records with its own id, and awaits the recorded worker count. */
+    /** A scheduler ignores records with its own id. */
     private static RevocationStatistics removeSchedulerFields(RevocationStatistics statistics) {
-        return statistics.toBuilder().clearSchedulerId().clearWorkerCount().build();
+        return statistics.toBuilder().clearSchedulerId().build();
     }
 
     private void confirmState() throws IOException, InterruptedException {

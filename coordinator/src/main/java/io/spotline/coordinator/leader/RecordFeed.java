@@ -38,7 +38,10 @@ final class RecordFeed {
             deliveredSequence = committed.getSequence();
             if (committed.getRecord().hasStageResolved()) {
                 resolvedSequence = deliveredSequence;
-                decisions.requestDeferredFlush(resolvedSequence);
+            }
+            if (committed.getRecord().hasStageResolved()
+                    || (committed.getRecord().hasFleetChanged() && !unfinishedJobIds.isEmpty())) {
+                decisions.requestDeferredFlush(deliveredSequence);
             }
             if (committed.getRecord().hasCheckpointSaved()
                     && deliveredSequence > decisions.getLoggedSequence()) {

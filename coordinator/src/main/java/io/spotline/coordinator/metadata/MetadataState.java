@@ -86,7 +86,8 @@ public final class MetadataState {
         RetainedJob job = jobsById.get(record.getJobId());
         boolean isAccepted;
         if (record.getJobId() == 0) {
-            isAccepted = record.hasPriceChanged() || record.hasStatistics();
+            isAccepted =
+                    record.hasPriceChanged() || record.hasStatistics() || record.hasFleetChanged();
         } else if (record.hasJobSubmitted()) {
             JobSubmitted submission = record.getJobSubmitted();
             if (jobIdsByIdempotencyKey.containsKey(submission.getIdempotencyKey())) {
@@ -233,7 +234,7 @@ public final class MetadataState {
         return List.copyOf(recordsBySequence.tailMap(baseSequence, false).values());
     }
 
-    /** Returns the retained price and statistics records. */
+    /** Returns the retained price, statistics and fleet records. */
     public synchronized List<MetadataRecord> getClusterRecords() {
         return clusterSequencesByKey.values().stream()
                 .sorted()

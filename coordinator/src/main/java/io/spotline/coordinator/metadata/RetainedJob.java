@@ -10,11 +10,13 @@ import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The acceptance and supersede rules for the records of one job. */
@@ -93,6 +95,7 @@ final class RetainedJob {
             removeProgressRecords();
         } else if (added.hasCleaned()) {
             isCleaned = true;
+            removeSlots(slot -> !slot.equals(END_SLOT));
         } else if (added.hasLogMessage()) {
             logSequences.add(sequence);
             if (logSequences.size() > MAX_LOG_MESSAGE_COUNT) {
@@ -112,9 +115,8 @@ final class RetainedJob {
         StateRecord.Builder result = end.toBuilder();
         JobReport.Builder report = result.getRecordBuilder().getJobEndedBuilder();
         for (StageReport.Builder stage : report.getStagesBuilderList()) {
-            if (stage.getCheckpointState().equals("pending")
-                    && sequencesBySlot.containsKey(
-                            new Slot(RecordCase.CHECKPOINT_SAVED, stage.getStageIndex()))) {
+            if (!List.of("saved", "released").contains(stage.getCheckpointState())
+                    && hasCheckpoint(stage.getStageIndex())) {
                 stage.setCheckpointState("saved");
                 report.setSavedCheckpointCount(report.getSavedCheckpointCount() + 1);
             }
@@ -122,7 +124,14 @@ final class RetainedJob {
         return result.build();
     }
 
-    /** Keeps the log, and the submission without its graph. */
+    private boolean hasCheckpoint(int stageIndex) {
+        return sequencesBySlot.containsKey(new Slot(RecordCase.CHECKPOINT_SAVED, stageIndex));
+    }
+
+    /**
+     * Keeps the log, the submission without its graph, and the saved checkpoints with their
+     * digests. The final report lists those, and the decision log may not have them yet.
+     */
     private void removeProgressRecords() {
         for (StateRecord retained : createMetadata().records()) {
             MetadataRecord record = retained.getRecord();
@@ -130,11 +139,21 @@ final class RetainedJob {
                 StateRecord.Builder trimmed = retained.toBuilder();
                 trimmed.getRecordBuilder().getJobSubmittedBuilder().clearGraph();
                 recordsBySequence.put(retained.getSequence(), trimmed.build());
-            } else if (!retained.hasLogMessage()) {
+            } else if (!retained.hasLogMessage() && findSlot(record) == null) {
                 removeRecord(retained.getSequence());
             }
         }
-        sequencesBySlot.clear();
+        removeSlots(
+                slot ->
+                        slot.kind() != RecordCase.CHECKPOINT_SAVED
+                                && !(slot.kind() == RecordCase.STAGE_COMPLETED
+                                        && hasCheckpoint(slot.stageIndex())));
+    }
+
+    private void removeSlots(Predicate<Slot> predicate) {
+        for (Slot slot : sequencesBySlot.keySet().stream().filter(predicate).toList()) {
+            removeRecord(sequencesBySlot.remove(slot));
+        }
     }
 
     void removeAllRecords() {

@@ -16,6 +16,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StageCompleted;
@@ -87,6 +88,28 @@ class MetadataStateTest {
                 state.findJob(1).orElseThrow().records().getLast().getRecord().getJobEnded();
         assertThat(end.getStages(0).getCheckpointState()).isEqualTo("saved");
         assertThat(end.getSavedCheckpointCount()).isEqualTo(1);
+    }
+
+    @Test
+    void logsCheckpointsOfFinalReportAndDropsThemAfterCleanup() {
+        submitJob(1, "", "s3://b/out");
+        long loggedSequence = state.getPosition().getSequence();
+        completeStage(1, 0);
+        completeStage(1, 1);
+        applyRecord(createRecord(1).setCheckpointSaved(CheckpointSaved.getDefaultInstance()));
+
+        endJob(1, JobStates.CANCELLED);
+
+        assertThat(state.createImage(loggedSequence).getRecordsList())
+                .extracting(retained -> retained.getRecord().getRecordCase())
+                .containsExactly(
+                        RecordCase.STAGE_COMPLETED,
+                        RecordCase.CHECKPOINT_SAVED,
+                        RecordCase.JOB_ENDED);
+        markCleaned(1);
+        assertThat(state.createImage(loggedSequence).getRecordsList())
+                .extracting(retained -> retained.getRecord().getRecordCase())
+                .containsExactly(RecordCase.JOB_ENDED, RecordCase.RECORD_NOT_SET);
     }
 
     @Test
@@ -245,6 +268,12 @@ class MetadataStateTest {
                             StateRecord.newBuilder()
                                     .setRecord(createRecord(jobId))
                                     .setLogMessage("line"));
+            case 8 ->
+                    applyRecord(
+                            createRecord(jobId)
+                                    .setCheckpointSaved(
+                                            CheckpointSaved.newBuilder()
+                                                    .setStageIndex(random.nextInt(5))));
             default -> completeStage(jobId, random.nextInt(5));
         }
     }

@@ -50,7 +50,8 @@ final class MetadataLog {
         }
         return switch (newRecord.getRecordCase()) {
             case JOB_ENDED -> true;
-            case ACCOUNTING, STATISTICS -> oldRecord.getRecordCase() == newRecord.getRecordCase();
+            case ACCOUNTING, STATISTICS, FLEET_CHANGED ->
+                    oldRecord.getRecordCase() == newRecord.getRecordCase();
             case PRICE_CHANGED ->
                     oldRecord
                             .getPriceChanged()
