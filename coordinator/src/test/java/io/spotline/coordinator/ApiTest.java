@@ -32,6 +32,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -311,6 +312,10 @@ class ApiTest {
 
     @Test
     void startsJobsThatTogetherExceedTheMessageLimit() throws Exception {
+        // Jobs of this size are evicted as soon as they are cleaned.
+        group.cleanupDelays = List.of(Duration.ofHours(1));
+        group.stopMember(0);
+        group.startAllMembers();
         int paddingBytes = SizeLimits.MAX_REQUEST_BYTES - 4096;
         int jobCount = MessageCodec.MAX_MESSAGE_BYTES / paddingBytes + 1;
         for (int index = 0; index < jobCount; index++) {

@@ -60,6 +60,7 @@ public final class TestGroup implements AutoCloseable {
     final List<CoordinatorAddress> addresses = new ArrayList<>();
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
+    volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
 
     private final Coordinator[] members;
     private final HttpClient client = HttpClient.newHttpClient();
@@ -122,7 +123,7 @@ public final class TestGroup implements AutoCloseable {
                                 store.createClient(),
                                 config -> schedulerFactory.apply(config),
                                 SNAPSHOT_INTERVAL,
-                                List.of(Duration.ZERO, Duration.ofMillis(500))));
+                                cleanupDelays));
     }
 
     void startAllMembers() throws Exception {
