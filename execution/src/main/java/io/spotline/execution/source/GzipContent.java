@@ -6,21 +6,20 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.api.SplitInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of consecutive gzip members, BGZF blocks included. A member that fits the buffers is
- * inflated in one call to libdeflate, which cannot stream. Any other goes through the JDK's zlib,
- * at about a third of the speed (journal/inflate.md).
+ * inflated in one call to libdeflate, which cannot stream. Any other goes through a {@link
+ * MemberInflater}.
  *
  * <p>{@code GZIPInputStream} is unsuitable: it takes a corrupt header of a later member, or an I/O
  * error there, for the end of the file, and it does not report member offsets.
  */
 final class GzipContent extends SplitInputStream {
     private static final int STREAM_BUFFER_BYTES = 128 << 10;
+    private static final int STREAM_OUTPUT_BYTES = 256 << 10;
     private static final int MAX_BGZF_BLOCK_BYTES = 64 << 10;
     private static final int MAX_BUFFER_BYTES = 256 << 20;
     private static final int EXPECTED_MAX_RATIO = 4;
@@ -43,10 +42,9 @@ final class GzipContent extends SplitInputStream {
     private final ByteBuffer input;
     private final byte[] transferBuffer = new byte[MAX_BGZF_BLOCK_BYTES];
     private final LibdeflateDecompressor decompressor = new LibdeflateDecompressor();
-    private final CRC32 checksum = new CRC32();
-    private ByteBuffer output = OUTPUT_BUFFERS.acquireBuffer(MAX_BGZF_BLOCK_BYTES);
+    private ByteBuffer output = OUTPUT_BUFFERS.acquireBuffer(STREAM_OUTPUT_BYTES);
     // Not null while a member is being streamed.
-    private @Nullable Inflater inflater;
+    private @Nullable MemberInflater inflater;
     private long memberOffset;
     private long contentLength;
     private long splitLength = Long.MAX_VALUE;
@@ -92,14 +90,12 @@ final class GzipContent extends SplitInputStream {
             int byteCount = Math.min(length, output.remaining());
             if (byteCount > 0) {
                 output.get(target, offset, byteCount);
-            } else if (inflater != null) {
-                byteCount = streamMember(inflater, target, offset, length);
-            } else if (!startMember()) {
-                return -1;
-            }
-            if (byteCount > 0) {
                 contentLength += byteCount;
                 return byteCount;
+            } else if (inflater != null) {
+                streamMember(inflater);
+            } else if (!startMember()) {
+                return -1;
             }
         }
         return 0;
@@ -110,7 +106,7 @@ final class GzipContent extends SplitInputStream {
         if (!isClosed) {
             isClosed = true;
             if (inflater != null) {
-                inflater.end();
+                inflater.close();
             }
             decompressor.close();
             INPUT_BUFFERS.releaseBuffer(input);
@@ -142,8 +138,7 @@ final class GzipContent extends SplitInputStream {
                         && Compression.isBgzfHeader(input, input.position());
         if (!(isBgzf || reserveOutputForRest()) || !inflateMember()) {
             skipHeader();
-            checksum.reset();
-            inflater = new Inflater(/* nowrap= */ true);
+            inflater = MemberInflater.createInflater();
         }
         needsBgzfEndBlock = isBgzf && (inflater != null || output.hasRemaining());
         return true;
@@ -204,28 +199,24 @@ final class GzipContent extends SplitInputStream {
         }
     }
 
-    private int streamMember(Inflater memberInflater, byte[] target, int offset, int length)
-            throws IOException {
-        // The trailer follows, so input remains even while zlib only drains its window.
-        requireInput(1);
-        memberInflater.setInput(input);
-        int byteCount;
+    /** Refills the empty output buffer, possibly with no bytes. */
+    private void streamMember(MemberInflater memberInflater) throws IOException {
+        boolean hasInput = bufferInput(1);
+        boolean hasEnded;
         try {
-            byteCount = memberInflater.inflate(target, offset, length);
+            hasEnded =
+                    memberInflater.inflateBytes(input, output.clear().limit(STREAM_OUTPUT_BYTES));
         } catch (DataFormatException exception) {
+            output.limit(0);
             throw createException(String.valueOf(exception.getMessage()));
         }
-        checksum.update(target, offset, byteCount);
-        if (memberInflater.finished()) {
-            requireInput(TRAILER_BYTES);
-            if (input.getInt() != (int) checksum.getValue()
-                    || input.getInt() != (int) memberInflater.getBytesWritten()) {
-                throw createException("the CRC or length does not match the data");
-            }
-            memberInflater.end();
+        output.flip();
+        if (hasEnded) {
+            memberInflater.close();
             inflater = null;
+        } else if (!hasInput && !output.hasRemaining()) {
+            throw createException("the file is truncated");
         }
-        return byteCount;
     }
 
     private void skipInput(int byteCount) throws IOException {
