@@ -1,5 +1,7 @@
 package io.spotline.protocol;
 
+import io.spotline.protocol.message.DividedRange;
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.OutputKind;
@@ -10,17 +12,31 @@ import java.util.List;
 
 /** Derives a stage's partitioning, and what each task reads, from the plan and the input sizes. */
 public final class StageLayouts {
-    /** A completed input stage; {@code rawBytes} is the sum over its partitions. */
-    public record InputShape(StageLayout layout, long rawBytes) {}
+    /** A completed input stage, with sums over its partitions. A bucket can occur repeatedly. */
+    public record InputShape(StageLayout layout, long rawBytes, List<HeavyBucket> heavyBuckets) {}
+
+    /** A task's range of buckets, and its index among the tasks of that range. */
+    private record RangePart(int rangeIndex, int partIndex, int partCount) {}
 
     private StageLayouts() {}
 
     /** Returns the layout of {@code stage}; {@code inputs} is parallel to its inputs. */
     public static StageLayout chooseLayout(Stage stage, List<InputShape> inputs) {
         int taskCount = chooseTaskCount(stage, inputs);
+        List<DividedRange> dividedRanges = List.of();
+        if (stage.getDivisibleRanges()) {
+            dividedRanges = divideRanges(stage, inputs, taskCount);
+            if (taskCount + countExtraTasks(dividedRanges) > PartitionCounts.MAX_TASK_COUNT) {
+                // Dividing at most doubles the task count.
+                taskCount = PartitionCounts.MAX_TASK_COUNT / 2;
+                dividedRanges = divideRanges(stage, inputs, taskCount);
+            }
+            taskCount += countExtraTasks(dividedRanges);
+        }
         boolean isShuffled = stage.getOutputKind() == OutputKind.OUTPUT_KIND_SHUFFLED;
         return StageLayout.newBuilder()
                 .setTaskCount(taskCount)
+                .addAllDividedRanges(dividedRanges)
                 .setBucketCount(isShuffled ? PartitionCounts.chooseBucketCount(taskCount) : 1)
                 .build();
     }
@@ -57,9 +73,79 @@ public final class StageLayouts {
         return Math.min(countBySize, findMinBucketCount(stage, inputs));
     }
 
-    /** Returns the ranges that task {@code partitionIndex} of {@code taskCount} reads. */
+    /**
+     * Divides each range whose heavy buckets of input 0 hold at least twice the mean size of a
+     * range. Each of its tasks also reads the other inputs, so it gets at least as many bytes of
+     * input 0 as their heavy buckets hold.
+     */
+    private static List<DividedRange> divideRanges(
+            Stage stage, List<InputShape> inputs, int rangeCount) {
+        int minBucketCount = findMinBucketCount(stage, inputs);
+        long[] divisibleBytes = new long[rangeCount];
+        long[] repeatedBytes = new long[rangeCount];
+        long rawBytes = 0;
+        for (int index = 0; index < inputs.size(); index++) {
+            if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+                InputShape input = inputs.get(index);
+                int scale = input.layout().getBucketCount() / minBucketCount;
+                long[] bytesByRange = index == 0 ? divisibleBytes : repeatedBytes;
+                for (HeavyBucket bucket : input.heavyBuckets()) {
+                    int unitIndex = bucket.getBucketIndex() / scale;
+                    bytesByRange[findRangeIndex(minBucketCount, rangeCount, unitIndex)] +=
+                            bucket.getRawBytes();
+                }
+                rawBytes += input.rawBytes();
+            }
+        }
+        long meanBytes = Math.max(1, Math.ceilDiv(rawBytes, rangeCount));
+        List<DividedRange> ranges = new ArrayList<>();
+        for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
+            long taskBytes = Math.max(meanBytes, repeatedBytes[rangeIndex]);
+            int taskCount =
+                    (int)
+                            Math.min(
+                                    divisibleBytes[rangeIndex] / taskBytes,
+                                    inputs.getFirst().layout().getTaskCount());
+            if (taskCount > 1) {
+                ranges.add(
+                        DividedRange.newBuilder()
+                                .setRangeIndex(rangeIndex)
+                                .setTaskCount(taskCount)
+                                .build());
+            }
+        }
+        return ranges;
+    }
+
+    private static int countExtraTasks(List<DividedRange> ranges) {
+        int taskCount = 0;
+        for (DividedRange range : ranges) {
+            taskCount += range.getTaskCount() - 1;
+        }
+        return taskCount;
+    }
+
+    private static RangePart findRangePart(StageLayout layout, int partitionIndex) {
+        int rangeIndex = partitionIndex;
+        for (DividedRange range : layout.getDividedRangesList()) {
+            int partIndex = rangeIndex - range.getRangeIndex();
+            if (partIndex < 0) {
+                break;
+            }
+            if (partIndex < range.getTaskCount()) {
+                return new RangePart(range.getRangeIndex(), partIndex, range.getTaskCount());
+            }
+            rangeIndex -= range.getTaskCount() - 1;
+        }
+        return new RangePart(rangeIndex, 0, 1);
+    }
+
+    /** Returns the ranges that task {@code partitionIndex} of {@code layout} reads. */
     public static List<InputRange> computeInputRanges(
-            Stage stage, List<InputShape> inputs, int taskCount, int partitionIndex) {
+            Stage stage, List<InputShape> inputs, StageLayout layout, int partitionIndex) {
+        int taskCount = layout.getTaskCount();
+        int rangeCount = taskCount - countExtraTasks(layout.getDividedRangesList());
+        RangePart part = findRangePart(layout, partitionIndex);
         int narrowPartitionCount = 0;
         for (int index = 0; index < inputs.size(); index++) {
             if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_NARROW) {
@@ -87,9 +173,19 @@ public final class StageLayouts {
                 case INPUT_KIND_SHUFFLE -> {
                     int scale = bucketCount / minBucketCount;
                     range.setFirstBucket(
-                            scale * computeBoundary(minBucketCount, taskCount, partitionIndex));
+                            scale * computeBoundary(minBucketCount, rangeCount, part.rangeIndex()));
                     range.setEndBucket(
-                            scale * computeBoundary(minBucketCount, taskCount, partitionIndex + 1));
+                            scale
+                                    * computeBoundary(
+                                            minBucketCount, rangeCount, part.rangeIndex() + 1));
+                    if (index == 0) {
+                        range.setFirstPartition(
+                                computeBoundary(
+                                        partitionCount, part.partCount(), part.partIndex()));
+                        range.setEndPartition(
+                                computeBoundary(
+                                        partitionCount, part.partCount(), part.partIndex() + 1));
+                    }
                 }
                 case INPUT_KIND_SUMMARY ->
                         range.setFirstBucket(bucketCount).setEndBucket(bucketCount + 1);
@@ -109,6 +205,11 @@ public final class StageLayouts {
             }
         }
         return minBucketCount;
+    }
+
+    /** The inverse of {@link #computeBoundary}. */
+    private static int findRangeIndex(int unitCount, int rangeCount, int unitIndex) {
+        return (int) (((unitIndex + 1L) * rangeCount - 1) / unitCount);
     }
 
     private static int computeBoundary(int unitCount, int taskCount, int partitionIndex) {

@@ -38,6 +38,7 @@ final class JobProgress {
         stage.computeMicros += info.getComputeMicros();
         stage.maxTaskMicros = Math.max(stage.maxTaskMicros, info.getComputeMicros());
         stage.spilledBytes += info.getSpilledBytes();
+        stage.addHeavyBuckets(info.getHeavyBucketsList());
         stage.job.usefulMicros += info.getComputeMicros();
         if (++stage.resultCount == stage.partitions.size()) {
             stage.job.advancedStages.add(stage);
@@ -148,6 +149,8 @@ final class JobProgress {
         job.runnableStages.add(stage);
         stage.endMicros = timeMicros;
         stage.spilledBytes = record.getSpilledBytes();
+        stage.heavyBytesByBucket.clear();
+        stage.addHeavyBuckets(record.getHeavyBucketsList());
         for (StageRun input : stage.inputs) {
             if (--input.incompleteConsumerCount == 0) {
                 job.frontierStages.remove(input);
@@ -162,7 +165,8 @@ final class JobProgress {
         StageCompleted.Builder record =
                 StageCompleted.newBuilder()
                         .setStageIndex(stage.index)
-                        .setSpilledBytes(stage.spilledBytes);
+                        .setSpilledBytes(stage.spilledBytes)
+                        .addAllHeavyBuckets(stage.listHeavyBuckets());
         for (Partition partition : stage.partitions) {
             record.addDigests(partition.digest)
                     .addRecordCounts(partition.recordCount)

@@ -1,6 +1,7 @@
 package io.spotline.scheduler;
 
 import io.spotline.protocol.StageLayouts;
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.OutputKind;
@@ -12,6 +13,8 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The state of one stage of a running job. */
 final class StageRun {
@@ -49,6 +52,7 @@ final class StageRun {
     long computeMicros;
     long maxTaskMicros;
     long spilledBytes;
+    final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
     int rebuiltCount;
     int restoredCount;
 
@@ -160,14 +164,34 @@ final class StageRun {
         return resultCount == 0 ? 0 : (double) storedBytes / resultCount * partitions.size();
     }
 
+    void addHeavyBuckets(List<HeavyBucket> buckets) {
+        for (HeavyBucket bucket : buckets) {
+            heavyBytesByBucket.merge(bucket.getBucketIndex(), bucket.getRawBytes(), Long::sum);
+        }
+    }
+
+    List<HeavyBucket> listHeavyBuckets() {
+        return heavyBytesByBucket.entrySet().stream()
+                .map(
+                        entry ->
+                                HeavyBucket.newBuilder()
+                                        .setBucketIndex(entry.getKey())
+                                        .setRawBytes(entry.getValue())
+                                        .build())
+                .toList();
+    }
+
     List<StageLayouts.InputShape> createInputShapes() {
         return inputs.stream()
-                .map(input -> new StageLayouts.InputShape(input.layout, input.rawBytes))
+                .map(
+                        input ->
+                                new StageLayouts.InputShape(
+                                        input.layout, input.rawBytes, input.listHeavyBuckets()))
                 .toList();
     }
 
     List<InputRange> computeInputRanges(Partition task) {
-        return StageLayouts.computeInputRanges(plan, inputShapes, partitions.size(), task.index);
+        return StageLayouts.computeInputRanges(plan, inputShapes, layout, task.index);
     }
 
     /** Returns the partitions that {@code task} reads over narrow edges. */

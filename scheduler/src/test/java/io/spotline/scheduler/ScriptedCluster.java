@@ -1,5 +1,6 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
@@ -120,13 +121,14 @@ final class ScriptedCluster {
     }
 
     /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */
-    Lease finishTask(long digest) {
+    Lease finishTask(long digest, HeavyBucket... heavyBuckets) {
         Lease lease = Collections.min(leases, Comparator.comparingInt(Lease::getStageIndex));
         leases.remove(lease);
         PartitionInfo.Builder info =
                 PartitionInfo.newBuilder()
                         .setKey(lease.task().getKey())
                         .setDigest(digest)
+                        .addAllHeavyBuckets(List.of(heavyBuckets))
                         .setRawBytes(1000)
                         .setStoredBytes(1000)
                         .setComputeMicros(1000)

@@ -227,13 +227,13 @@ abstract class TestCluster {
 
     TaskSpec createSinkTask(int sourceTaskCount, int partitionIndex, int taskCount) {
         StageLayouts.InputShape input =
-                new StageLayouts.InputShape(createLayout(0, sourceTaskCount), 0);
+                new StageLayouts.InputShape(createLayout(0, sourceTaskCount), 0, List.of());
         Stage stage = jobStart.getGraph().getStages(1);
         return createTask(1, partitionIndex)
                 .setLayout(createLayout(1, taskCount))
                 .addAllInputs(
                         StageLayouts.computeInputRanges(
-                                stage, List.of(input), taskCount, partitionIndex))
+                                stage, List.of(input), createLayout(1, taskCount), partitionIndex))
                 .build();
     }
 

@@ -64,6 +64,11 @@ final class GraphValidator {
         checkRule(
                 kinds.size() + (stage.hasSource() ? 1 : 0) <= 1,
                 "it combines more than one of a source, narrow inputs and shuffle inputs");
+        checkRule(
+                !stage.getDivisibleRanges()
+                        || (stage.getInputsCount() > 0
+                                && stage.getInputs(0).getKind() == InputKind.INPUT_KIND_SHUFFLE),
+                "it has divisible_ranges, but input 0 is not a shuffle");
         checkRule(stage.getSource().getRangeCount() >= 0, "range_count is negative");
         checkRule(
                 stage.getFixedTaskCount() >= 0

@@ -10,6 +10,7 @@ import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
@@ -171,8 +172,7 @@ public final class LocalRunner {
                                             .setPartitionIndex(index))
                             .setLayout(layout)
                             .addAllInputs(
-                                    StageLayouts.computeInputRanges(
-                                            stage, shapes, layout.getTaskCount(), index));
+                                    StageLayouts.computeInputRanges(stage, shapes, layout, index));
             if (stage.hasSource()) {
                 task.addAllSplits(stage.getSource().getTasks(index).getSplitsList());
             }
@@ -182,7 +182,11 @@ public final class LocalRunner {
         List<PartitionInfo> partitions = getResults(executor.invokeAll(tasks));
         if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
             long rawBytes = partitions.stream().mapToLong(PartitionInfo::getRawBytes).sum();
-            StageOutput output = new StageOutput(new InputShape(layout, rawBytes));
+            List<HeavyBucket> heavyBuckets =
+                    partitions.stream()
+                            .flatMap(info -> info.getHeavyBucketsList().stream())
+                            .toList();
+            StageOutput output = new StageOutput(new InputShape(layout, rawBytes, heavyBuckets));
             outputsByStageIndex.put(stageIndex, output);
             for (int index = 0; index < layout.getTaskCount(); index++) {
                 output.addPartition(getOutputFile(stage, layout, index));

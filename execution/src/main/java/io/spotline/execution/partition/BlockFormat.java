@@ -29,11 +29,20 @@ public final class BlockFormat {
 
     /** Checks that {@code blocks} is a sequence of whole blocks with correct checksums. */
     public static void verifyBlocks(MemorySegment blocks) throws CorruptPartitionException {
+        verifyBlocks(blocks, new long[0]);
+    }
+
+    /** Also adds each block's raw length to its element of {@code rawBytesByBucket}, if any. */
+    static void verifyBlocks(MemorySegment blocks, long[] rawBytesByBucket)
+            throws CorruptPartitionException {
         BlockReader reader = new BlockReader(blocks);
         byte[] buffer = new byte[0];
         while (reader.hasBlock()) {
             if (buffer.length < reader.getStoredLength()) {
                 buffer = new byte[Math.max(reader.getStoredLength(), 2 * buffer.length)];
+            }
+            if (reader.getBucketIndex() < rawBytesByBucket.length) {
+                rawBytesByBucket[reader.getBucketIndex()] += reader.getRawLength();
             }
             reader.readStoredPayload(buffer, 0);
         }

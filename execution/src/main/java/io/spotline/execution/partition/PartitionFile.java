@@ -2,6 +2,7 @@ package io.spotline.execution.partition;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -81,18 +82,23 @@ public final class PartitionFile {
         return index;
     }
 
-    /** Verifies every checksum. The caller compares {@link #getDigest} with the expected value. */
-    public static PartitionFile verifyFile(Path file) throws IOException {
+    /**
+     * Verifies every checksum, and returns what {@link PartitionWriter#finishFile} returned. The
+     * caller compares the digest with the expected value.
+     */
+    public static PartitionInfo verifyFile(Path file) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             return verifyFile(mapFile(file, arena));
         }
     }
 
     /** Like {@link #verifyFile(Path)}, for the contents of a whole file. */
-    public static PartitionFile verifyFile(MemorySegment file) throws CorruptPartitionException {
+    public static PartitionInfo verifyFile(MemorySegment file) throws CorruptPartitionException {
         PartitionFile index = readIndex(file);
-        BlockFormat.verifyBlocks(index.sliceBuckets(file, 0, index.getBucketCount() + 1));
-        return index;
+        long[] rawBytesByBucket = new long[index.getBucketCount() + 1];
+        BlockFormat.verifyBlocks(
+                index.sliceBuckets(file, 0, rawBytesByBucket.length), rawBytesByBucket);
+        return index.describePartition(rawBytesByBucket);
     }
 
     /** Maps a whole file read-only for the lifetime of {@code arena}. */
@@ -139,6 +145,16 @@ public final class PartitionFile {
     public MemorySegment sliceBuckets(MemorySegment file, int firstBucket, int endBucket) {
         ByteRange range = getByteRange(firstBucket, endBucket);
         return file.asSlice(range.offset(), range.length());
+    }
+
+    PartitionInfo describePartition(long[] rawBytesByBucket) {
+        return PartitionInfo.newBuilder()
+                .setDigest(digest)
+                .setRecordCount(recordCount)
+                .setRawBytes(rawBytes)
+                .setStoredBytes(getStoredBytes())
+                .addAllHeavyBuckets(HeavyBuckets.selectBuckets(rawBytesByBucket, rawBytes))
+                .build();
     }
 
     ByteBuffer encodeTrailer() {

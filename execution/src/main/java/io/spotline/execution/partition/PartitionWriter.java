@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.protocol.message.PartitionInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +20,8 @@ public final class PartitionWriter implements Closeable {
     private final BlockWriter blockWriter;
     private final HashStream64 digest = Hashing.xxh3_64().hashStream();
     private final long[] bucketOffsets;
+    private final long[] rawBytesByBucket;
     private int currentBucketIndex;
-    private long bucketRawBytes;
     private long rawBytes;
 
     /** The {@code bucketCount} excludes the summary bucket. */
@@ -31,6 +32,7 @@ public final class PartitionWriter implements Closeable {
                             .formatted(bucketCount, PartitionFile.MAX_BUCKET_COUNT));
         }
         bucketOffsets = new long[bucketCount + 2];
+        rawBytesByBucket = new long[bucketCount + 1];
         // Overwriting the cached pages of a recycled file is much cheaper than allocating new ones.
         channel = FileChannel.open(file, CREATE, WRITE);
         blockWriter = new BlockWriter(channel, compression, TARGET_BLOCK_BYTES);
@@ -54,11 +56,11 @@ public final class PartitionWriter implements Closeable {
         }
         blockWriter.appendRecords(bucketIndex, source, offset, length);
         digest.putBytes(source, offset, length);
-        bucketRawBytes += length;
+        rawBytesByBucket[bucketIndex] += length;
     }
 
     /** Writes the index and the footer. The caller still closes this writer. */
-    public PartitionFile finishFile(long recordCount) throws IOException {
+    public PartitionInfo finishFile(long recordCount) throws IOException {
         endBucketsBefore(bucketOffsets.length - 1);
         blockWriter.flushBlocks();
         long fileDigest = digest.putInt(bucketOffsets.length).putLong(recordCount).getAsLong();
@@ -68,7 +70,7 @@ public final class PartitionWriter implements Closeable {
             channel.write(trailer);
         }
         channel.truncate(channel.position());
-        return file;
+        return file.describePartition(rawBytesByBucket);
     }
 
     @Override
@@ -77,10 +79,10 @@ public final class PartitionWriter implements Closeable {
     }
 
     private void endBucketsBefore(int bucketIndex) throws IOException {
+        long bucketRawBytes = rawBytesByBucket[currentBucketIndex];
         if (bucketRawBytes > 0) {
             digest.putInt(currentBucketIndex).putLong(bucketRawBytes);
             rawBytes += bucketRawBytes;
-            bucketRawBytes = 0;
         }
         long offset = blockWriter.endBlock();
         while (currentBucketIndex < bucketIndex) {

@@ -162,7 +162,10 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             return dataset.addBroadcast(
                     kind, right, resultType, BroadcastOperators.createJoin(key, right.key, join));
         }
-        Operation keyed = new Operation.Keyed(KeyedReaders.createJoinReader(key, right.key, join));
+        StageReader<R> reader = KeyedReaders.createJoinReader(key, right.key, join);
+        // Only a single task per key can emit its results in a value order.
+        Operation keyed =
+                key.valueOrder() == null ? new Operation.Join(reader) : new Operation.Keyed(reader);
         return graph.addDataset(kind, keyed, resultType, List.of(shuffle, right.shuffle));
     }
 

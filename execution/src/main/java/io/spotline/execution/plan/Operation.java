@@ -24,13 +24,16 @@ sealed interface Operation {
 
     record Sort(KeyDefinition<?, ?> key) implements Operation {}
 
-    /** A hash shuffle. It is not a dataset, and is the parent of the next three operations. */
+    /** A hash shuffle. It is not a dataset, and is the parent of the next four operations. */
     record Shuffle(KeyDefinition<?, ?> key) implements Operation {}
 
     /** Needs no user function, so each consumer reads the shuffle instead of a stored copy. */
     record Values(StageReader<?> reader) implements Operation {}
 
     record Keyed(StageReader<?> reader) implements Operation {}
+
+    /** Treats each left record alone, so several tasks can share the left records of a key. */
+    record Join(StageReader<?> reader) implements Operation {}
 
     record Aggregate(Aggregation<?, ?, ?, ?> aggregation) implements Operation {}
 

@@ -72,6 +72,7 @@ final class Planner {
                     case Operation.Repartition _ -> planRepartition(node);
                     case Operation.Sort sort -> planSort(node, sort.key());
                     case Operation.Keyed keyed -> readShuffles(node, keyed.reader());
+                    case Operation.Join join -> planJoin(node, join);
                     case Operation.Aggregate aggregate -> {
                         boolean isCombined = getPlan(node.parents.getFirst()).isCombined;
                         yield readShuffles(node, aggregate.aggregation().createReader(isCombined));
@@ -188,6 +189,12 @@ final class Planner {
             plan.isCombined = true;
         }
         plan.stageIndex = addShuffleStage(continueStage(node.parents.getFirst()), node, output);
+    }
+
+    private StageBuilder planJoin(Node node, Operation.Join join) {
+        StageBuilder stage = readShuffles(node, join.reader());
+        stage.stage.setDivisibleRanges(true);
+        return stage;
     }
 
     private void planWrite(Node node, Operation.Write write) {

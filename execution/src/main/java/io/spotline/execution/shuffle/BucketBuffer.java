@@ -1,11 +1,11 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.task.BufferPool;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SpillFile;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,7 +122,7 @@ public final class BucketBuffer {
     }
 
     /** Writes the spilled runs and the remaining pages of each bucket, and finishes the file. */
-    public PartitionFile writeBuckets(PartitionWriter writer) throws IOException {
+    public PartitionInfo writeBuckets(PartitionWriter writer) throws IOException {
         scatterStagedRecords();
         List<SegmentReader> runs = spillFile == null ? List.of() : spillFile.openRuns();
         byte[] block = new byte[0];

@@ -4,7 +4,6 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.codec.UnsupportedDataException;
-import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
@@ -87,11 +86,8 @@ public final class TaskContext {
                         environment.getCompression()));
     }
 
-    public void setResult(PartitionFile file) {
-        result.setDigest(file.getDigest())
-                .setRecordCount(file.getRecordCount())
-                .setRawBytes(file.getRawBytes())
-                .setStoredBytes(file.getStoredBytes());
+    public void setResult(PartitionInfo file) {
+        result.mergeFrom(file);
     }
 
     /** Sets the file that later failures name as their input. */

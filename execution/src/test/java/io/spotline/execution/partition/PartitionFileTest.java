@@ -3,6 +3,7 @@ package io.spotline.execution.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.protocol.message.PartitionInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -24,7 +25,7 @@ class PartitionFileTest {
             throws IOException {
         byte[][] buckets = generateBuckets(seed, 400_000);
         MemorySegment file = MemorySegment.ofArray(writeFile(buckets, compression, appendBytes));
-        PartitionFile index = PartitionFile.verifyFile(file);
+        PartitionFile index = PartitionFile.readIndex(file);
         PartitionFile reference =
                 PartitionFile.readIndex(
                         MemorySegment.ofArray(writeFile(buckets, Compression.NONE, 1000)));
@@ -36,6 +37,18 @@ class PartitionFileTest {
             assertThat(readBlocks(index.sliceBuckets(file, bucketIndex, bucketIndex + 1)))
                     .isEqualTo(buckets[bucketIndex]);
         }
+    }
+
+    @Property
+    void reportsHeavyBucketsByRawSize(@ForAll Compression compression) throws IOException {
+        byte[][] buckets = new byte[33][5000];
+        buckets[3] = new byte[300_000];
+        buckets[20] = new byte[400_000];
+        buckets[32] = new byte[500_000]; // The summary.
+
+        assertThat(verifyBytes(writeFile(buckets, compression, 1000)).getHeavyBucketsList())
+                .map(bucket -> bucket.getBucketIndex() + ":" + bucket.getRawBytes())
+                .containsExactly("20:400000", "3:300000");
     }
 
     @Test
@@ -80,7 +93,7 @@ class PartitionFileTest {
         assertThatThrownBy(() -> verifyBytes(file)).hasMessageContaining("version=2");
     }
 
-    private static PartitionFile verifyBytes(byte[] file) throws IOException {
+    private static PartitionInfo verifyBytes(byte[] file) throws IOException {
         return PartitionFile.verifyFile(MemorySegment.ofArray(file));
     }
 
@@ -110,7 +123,9 @@ class PartitionFileTest {
                             Math.min(appendBytes, buckets[index].length - offset));
                 }
             }
-            assertThat(writer.finishFile(7).getStoredBytes()).isEqualTo(Files.size(file));
+            PartitionInfo written = writer.finishFile(7);
+            assertThat(written.getStoredBytes()).isEqualTo(Files.size(file));
+            assertThat(PartitionFile.verifyFile(file)).isEqualTo(written);
             return Files.readAllBytes(file);
         } finally {
             Files.delete(file);

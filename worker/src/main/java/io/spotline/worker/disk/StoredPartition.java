@@ -9,6 +9,11 @@ import java.nio.file.Path;
 
 /** A partition file in the inventory. */
 public final class StoredPartition {
+    @FunctionalInterface
+    private interface MappedFileReader<T> {
+        T readFile(Path file) throws IOException;
+    }
+
     private final long fileId;
     private final SharedFile file;
     private volatile PartitionInfo info;
@@ -51,31 +56,36 @@ public final class StoredPartition {
     }
 
     /** Verifies every checksum of {@code file} and its digest. */
-    public static PartitionFile verifyFile(Path file, long expectedDigest) throws IOException {
-        return readFile(file, expectedDigest, true);
+    public static PartitionInfo verifyFile(Path file, long expectedDigest) throws IOException {
+        PartitionInfo verified = readFile(file, PartitionFile::verifyFile);
+        checkDigest(file, verified.getDigest(), expectedDigest);
+        return verified;
     }
 
     PartitionFile readIndex() throws IOException {
-        return readFile(getPath(), info.getDigest(), false);
+        PartitionFile index = readFile(getPath(), PartitionFile::readIndex);
+        checkDigest(getPath(), index.getDigest(), info.getDigest());
+        return index;
     }
 
-    private static PartitionFile readFile(Path file, long expectedDigest, boolean verifiesBlocks)
-            throws IOException {
-        PartitionFile index;
+    private static <T> T readFile(Path file, MappedFileReader<T> reader) throws IOException {
         try {
-            index = verifiesBlocks ? PartitionFile.verifyFile(file) : PartitionFile.readIndex(file);
+            return reader.readFile(file);
         } catch (InternalError e) {
             // The JVM's translation of SIGBUS: a truncated or unreadable mapped file.
             throw new CorruptPartitionException(file + " cannot be read", e);
         }
-        if (index.getDigest() != expectedDigest) {
+    }
+
+    private static void checkDigest(Path file, long digest, long expectedDigest)
+            throws CorruptPartitionException {
+        if (digest != expectedDigest) {
             throw new CorruptPartitionException(
                     "%s has digest=%s instead of %s"
                             .formatted(
                                     file,
-                                    Identifiers.formatId(index.getDigest()),
+                                    Identifiers.formatId(digest),
                                     Identifiers.formatId(expectedDigest)));
         }
-        return index;
     }
 }

@@ -1,7 +1,6 @@
 package io.spotline.worker.task;
 
 import io.spotline.execution.partition.CorruptPartitionException;
-import io.spotline.execution.partition.PartitionFile;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Transfer;
@@ -148,14 +147,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
         try {
             long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);
-            PartitionFile index = StoredPartition.verifyFile(file, transfer.getDigest());
             PartitionInfo info =
-                    PartitionInfo.newBuilder()
+                    StoredPartition.verifyFile(file, transfer.getDigest()).toBuilder()
                             .setKey(transfer.getKey())
-                            .setDigest(index.getDigest())
-                            .setRecordCount(index.getRecordCount())
-                            .setRawBytes(index.getRawBytes())
-                            .setStoredBytes(index.getStoredBytes())
                             .setComputeMicros(computeMicros)
                             .build();
             return createSuccess(info, file);

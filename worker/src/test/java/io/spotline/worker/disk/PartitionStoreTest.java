@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.spotline.execution.partition.Compression;
-import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.worker.concurrent.WorkerLoop;
@@ -52,7 +51,7 @@ class PartitionStoreTest {
         Arrays.fill(records, (byte) id.partitionIndex());
         try (PartitionWriter writer = new PartitionWriter(file, 1, Compression.NONE)) {
             writer.appendRecords(0, records, 0, records.length);
-            PartitionFile index = writer.finishFile(1);
+            PartitionInfo index = writer.finishFile(1);
             PartitionInfo.Builder info =
                     PartitionInfo.newBuilder()
                             .setKey(id.toKey())

@@ -1,7 +1,6 @@
 package io.spotline.worker.shuffle;
 
 import io.spotline.execution.partition.Compression;
-import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LocationUpdate;
@@ -96,7 +95,7 @@ final class FetchBenchmark {
             for (int bucket = 0; bucket < bucketCount; bucket++) {
                 writer.appendRecords(bucket, records, 0, records.length);
             }
-            PartitionFile index = writer.finishFile(bucketCount);
+            PartitionInfo index = writer.finishFile(bucketCount);
             PartitionInfo info =
                     PartitionInfo.newBuilder()
                             .setKey(id.toKey())
