@@ -14,9 +14,9 @@ Each row is a fault that was found after the code was first written, with its ca
 | After a change of leader, a job with too few workers was `running` for up to 3 s (promise check, seeds 13 and 18). | No pass updates the stall reason while the leader waits for workers to register. | The report computes it during that wait. | `GroupFailureTest.reportsStallWhileNewLeaderWaitsForWorkers` |
 | A submission failed with status 500 while the leader's disk was full (promise check, seed 34). | The jar passes through a temporary file, whose errors were not classified. | Status 503, which clients repeat. | `ApiTest.asksForARetryWhileItsDiskFails` |
 | **A completed output had a wrong byte** (promise check, seeds 163 and 50). | A part file was verified before its upload, and each retry during a store outage read the file again, damaged meanwhile. | Parts and checkpoint objects are verified after the upload. | `FailureModesIT.waitsOutStoreOutageAndNeverPublishes*` |
-| No leader for good after two rounds of outdated disks (seed 184). | Both followers had applied entries that the new leader contradicted. A running follower never compared its log again, and one that discarded its disk needed the missing quorum to rejoin. | Followers check themselves in every term. One that discards its disk and is not readmitted in 15 s runs the recovery. | `GroupFailureTest.recoversByItself*`; the check per term only by the promise check |
-| A coordinator never rejoined after its disk was full (seed 176). | The failed write truncated `raft-meta.conf`, and the restart was retried forever. | Storage that cannot be opened again is discarded. | `GroupFailureTest.recoversByItself*` |
-| A member stayed unreachable (seed 89). | A flipped bit in the leader's `raft-meta.conf`, which has no checksum, changed that member's address. | Addresses are verified at the start, and a follower compares its members with the leader's. | `GroupFailureTest.refusesStoredConfigurationWithFlippedBit` |
+| No leader for good after two rounds of outdated disks (seed 184). | Both followers had applied entries that the new leader contradicted. A running follower never compared its log again, and one that discarded its disk needed the missing quorum to rejoin. | A member that applies no new entries is replaced, and a quorum of such members runs the recovery. | `RaftStorageFaultTest.recoversWhenNoQuorum*`, `replacesRunningMember*` |
+| A coordinator never rejoined after its disk was full (seed 176). | The failed write truncated `raft-meta.conf`, and the restart was retried forever. | The file is restored from a checksummed copy. A member whose storage still cannot be opened is replaced. | `RaftStorageFaultTest.restoresDamagedConfigurationFiles`, `GroupFailureTest.recoversByItself*` |
+| A member stayed unreachable (seed 89). | A flipped bit in the leader's `raft-meta.conf`, which has no checksum, changed that member's address. | The file is restored from the copy. A member that the leader cannot reach for any other reason is replaced. | `RaftStorageFaultTest.restoresDamagedConfigurationFiles`, `MemberRepairTest.replacesMemberThatTheLeaderCannotReach` |
 | An acknowledged job was unknown (seeds 135, 45, 50), or its report had no stages (56 and others). | While the store was unreachable, a new leader answered from a state that it had not compared with the decision log. | It answers 503 until then. | `ApiTest.publishesAfterStoreOutageAndRestart` |
 | A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
 | A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
@@ -24,6 +24,9 @@ Each row is a fault that was found after the code was first written, with its ca
 | A final report showed a checkpoint as `saved` that the decision log lacked (seeds 9, 45, 124, 1005). | The job's end dropped its checkpoint records from the state before the next log entry was made from it. | They stay until the job is cleaned. While the end is not logged, replies show unlogged checkpoints as `pending`. | `MetadataStateTest.logsCheckpointsOfFinalReport*`, `CheckpointDecisionTest.hidesCheckpoint*` |
 | Finished tasks ran again after `coordinator recover` (`RecoveryIT`), and after a failover (seed 39, whose history was not kept). | A new leader waited for a *number* of workers, stored in the statistics record. An import of statistics, as in that test, set it to 0. A job that ended during the wait set it to the workers seen so far. A worker that registered twice, or was not yet counted, stood in for another. | A record of its own lists the workers' ids at every change, and never during the wait. | `FailoverTest.awaits*`, `countsRepeatedRegistrationOnce` |
 | A repaired checkpoint was not counted in the report (seed 200). | The count was only in the accounting record, which follows up to 1 s after the repair's record. | The count is at least the number of repair records. | `FailoverTest.countsRepair*` |
-
-- A failed write of a snapshot or the identity file, as on a full disk, still replaced the old file, because Ratis's atomic stream
-  renames on close. The write is now aborted. Found by reading; it has no regression test.
+| No leader after the coordinators' disks were full (seeds 214, 375), or a joining member never joined (290). | After one failed write Ratis fails every later write to its log, but its server keeps voting and replying. | A failed log restarts the server, once the disk has space. | `RaftStorageFaultTest.restartsRaftServers*`, `MemberRepairTest.admitsJoiningMemberWhoseLogHasFailed` |
+| A replacement was refused for as long as the group was busy (the endless reconfiguration of seed 290). | Ratis abandons a silent joining member only after a second without commits, and refuses other changes until then. | The leader pauses its commits for that check. | `MemberRepairTest.admitsMemberUnderLoad*` |
+| `coordinator recover` did not reach a group whose leader never became ready (seed 312), or a joining member (possibly seed 100, whose history was not kept). | A member that knew a leader left the search for a newer epoch to it. A joining member never forgets its leader. | A member that applies no new entries polls the group epoch. | `RaftStorageFaultTest.recoversWhenNoQuorum*`, `MemberRepairTest.recoversGroupWhileMemberIsJoining` |
+| Two `follower`s elected no leader (found by `recoversWhenNoQuorumAcceptsTheLeadersLog`). | One had an empty log, and Ratis ignores such a vote. | That member is reported as `joining`. | `MemberRepairTest.reportsInitialMemberWithEmptyLogAsJoining` |
+| A coordinator that was killed after a full disk exited at every start (found by review). | The failed write had emptied `raft-meta`, and storage that could not be opened was repaired only within one process. | It is repaired at the first start too. | `RaftStorageFaultTest.replacesMemberWithEmptyVoteFile` |
+| A failed write of a snapshot or the identity file replaced the old file (found by review). | Ratis's atomic stream renames on close. | The write is aborted. | `DurableFilesTest.keepsOldFileWhenWriteFails` |

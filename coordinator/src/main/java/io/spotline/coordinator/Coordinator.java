@@ -243,12 +243,21 @@ public final class Coordinator implements AutoCloseable {
         @Override
         public CoordinatorStatus getStatus() {
             Optional<RaftMember> member = supervisor.findMember();
-            String role = member.filter(RaftMember::isVoter).isPresent() ? "follower" : "joining";
             return CoordinatorStatus.newBuilder()
                     .setCoordinatorId(member.map(RaftMember::getMemberId).orElse(""))
                     .setApiAddress(address.toString())
-                    .setRole(findLeaderService().isPresent() ? "leader" : role)
+                    .setRole(getRole(member))
                     .build();
+        }
+
+        private String getRole(Optional<RaftMember> member) {
+            if (member.filter(RaftMember::hasJoined).isEmpty()) {
+                return "joining";
+            }
+            if (!supervisor.isHealthy()) {
+                return "unhealthy";
+            }
+            return findLeaderService().isPresent() ? "leader" : "follower";
         }
     }
 }

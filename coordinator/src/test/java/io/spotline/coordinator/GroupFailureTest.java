@@ -4,9 +4,7 @@ import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
 import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.coordinator.TestGroup.parseError;
 import static io.spotline.coordinator.TestGroup.waitUntil;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -370,13 +368,13 @@ class GroupFailureTest {
     }
 
     @Test
-    void recoversByItselfWhenMostMembersHaveDiscardedTheirStorage() throws Exception {
+    void recoversByItselfWhenMostMembersCannotOpenTheirStorage() throws Exception {
         String jobId = group.submitJob("output");
         List<Integer> damagedIndexes = List.of(follower, otherFollower);
 
-        // As after a write to a full disk: Ratis stops, and cannot read its configuration again.
+        // As after a write to a full disk: Ratis stops, and its term and vote are erased.
         for (int index : damagedIndexes) {
-            Files.write(findConfigurationFile(index), new byte[] {-1});
+            Files.write(findVoteFile(index), new byte[0]);
         }
         for (int index : damagedIndexes) {
             group.getMember(index).stopRaftServer();
@@ -387,33 +385,12 @@ class GroupFailureTest {
         assertThat(group.listJobIds()).containsExactly(jobId);
     }
 
-    @Test
-    void refusesStoredConfigurationWithFlippedBit() throws Exception {
-        String jobId = group.submitJob("output");
-        group.stopMember(follower);
-        Path file = findConfigurationFile(follower);
-        String endpoint = group.addresses.get(leader).getRaftEndpoint();
-        Files.writeString(
-                file,
-                Files.readString(file, ISO_8859_1).replace(endpoint, endpoint.replace(':', 'z')),
-                ISO_8859_1);
-
-        group.startMember(follower);
-
-        assertThatThrownBy(group.getMember(follower)::awaitTermination)
-                .hasMessageContaining("unknown member");
-        group.stopMember(follower);
-        assertThat(group.listJobIds()).containsExactly(jobId);
-    }
-
-    private Path findConfigurationFile(int index) throws Exception {
-        waitUntil(
-                "the configuration is stored", () -> !findFiles(index, "raft-meta.conf").isEmpty());
+    private Path findVoteFile(int index) {
         return listChildren(group.getDataDirectory(index).resolve("raft-storage").toFile())
                 .findAny()
                 .orElseThrow()
                 .toPath()
-                .resolve("current/raft-meta.conf");
+                .resolve("current/raft-meta");
     }
 
     @Test
@@ -475,7 +452,7 @@ class GroupFailureTest {
         Files.move(directory.resolve("backup"), group.getDataDirectory(index));
     }
 
-    private static void copyDirectory(Path source, Path target) throws IOException {
+    static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));

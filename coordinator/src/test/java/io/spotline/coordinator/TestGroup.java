@@ -30,6 +30,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.ratis.util.FileUtils;
@@ -61,6 +63,7 @@ public final class TestGroup implements AutoCloseable {
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
     volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
+    int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
     private final HttpClient client = HttpClient.newHttpClient();
@@ -122,7 +125,7 @@ public final class TestGroup implements AutoCloseable {
                         new CoordinatorEnvironment(
                                 store.createClient(),
                                 config -> schedulerFactory.apply(config),
-                                SNAPSHOT_INTERVAL,
+                                snapshotInterval,
                                 cleanupDelays));
     }
 
@@ -171,6 +174,19 @@ public final class TestGroup implements AutoCloseable {
                                         CoordinatorAddress.parseAddress(status.getApiAddress())))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** Returns whether member {@code index} redirects requests to member {@code leaderIndex}. */
+    boolean knowsLeader(int index, int leaderIndex) throws Exception {
+        return sendRequest(index, "GET", "/v1/jobs", new byte[0], credentials.getApiToken())
+                .body()
+                .contains(addresses.get(leaderIndex).toString());
+    }
+
+    Path findFile(int index, String name) throws IOException {
+        try (Stream<Path> paths = Files.walk(getDataDirectory(index))) {
+            return paths.filter(path -> path.endsWith(name)).findAny().orElseThrow();
+        }
     }
 
     CoordinatorStatus getHealth(int index) throws Exception {

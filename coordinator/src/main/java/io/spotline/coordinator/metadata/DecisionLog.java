@@ -134,12 +134,16 @@ public final class DecisionLog {
 
     /**
      * Claims the next number for a new group epoch, which it returns. The current group can append
-     * nothing afterwards.
+     * nothing afterwards. Claims nothing if the current epoch already exceeds {@code
+     * maxGroupEpoch}.
      */
-    public int fenceGroup() throws IOException {
+    public int fenceGroup(int maxGroupEpoch) throws IOException {
         NumberedEntry last = START;
         while (true) {
             last = readLastEntry(last.number());
+            if (last.entry().getGroupEpoch() > maxGroupEpoch) {
+                return last.entry().getGroupEpoch();
+            }
             StateImage noChanges =
                     last.getChanges().toBuilder()
                             .setBaseSequence(last.getChanges().getPosition().getSequence())

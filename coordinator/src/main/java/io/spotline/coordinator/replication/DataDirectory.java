@@ -13,6 +13,9 @@ import org.apache.ratis.util.FileUtils;
 
 /** A coordinator's locked directory: its identity and its Raft storage. */
 public final class DataDirectory implements AutoCloseable {
+    /** Two preallocated log segments. */
+    static final long MIN_FREE_BYTES = 2 * RaftSettings.SEGMENT_BYTES;
+
     private final Path directory;
     private final Path identityFile;
     private final FileChannel lockChannel;
@@ -50,6 +53,15 @@ public final class DataDirectory implements AutoCloseable {
         return directory.resolve("raft-storage");
     }
 
+    /** Returns the directory in which Ratis keeps the log, the vote and the configuration. */
+    Path getLogDirectory(MemberIdentity identity) {
+        return getRaftDirectory().resolve(identity.getGroup().getGroupId()).resolve("current");
+    }
+
+    boolean isFull() throws IOException {
+        return Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES;
+    }
+
     /** Returns empty if the Raft storage is missing, because Ratis would silently format it. */
     Optional<MemberIdentity> readIdentity() throws IOException {
         if (!Files.exists(identityFile)) {
@@ -58,8 +70,7 @@ public final class DataDirectory implements AutoCloseable {
         MemberIdentity identity =
                 StoredFormat.decodeMessage(
                         Files.readAllBytes(identityFile), MemberIdentity.parser(), identityFile);
-        Path groupDirectory = getRaftDirectory().resolve(identity.getGroup().getGroupId());
-        return Files.exists(groupDirectory.resolve("current/raft-meta"))
+        return Files.exists(getLogDirectory(identity).resolve("raft-meta"))
                 ? Optional.of(identity)
                 : Optional.empty();
     }

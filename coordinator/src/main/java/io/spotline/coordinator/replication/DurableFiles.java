@@ -12,7 +12,11 @@ final class DurableFiles {
     private DurableFiles() {}
 
     static void writeMessage(Path file, MessageLite message) throws IOException {
-        byte[] content = StoredFormat.encodeMessage(message);
+        writeBytes(file, StoredFormat.encodeMessage(message));
+    }
+
+    /** Leaves {@code file} unchanged if the write fails. */
+    static void writeBytes(Path file, byte[] content) throws IOException {
         AtomicFileOutputStream output = new AtomicFileOutputStream(file.toFile());
         try {
             output.write(content);

@@ -4,6 +4,7 @@ import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.GroupDescriptor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.client.RaftClient;
@@ -26,21 +27,7 @@ final class GroupClient {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
 
     /** What a leader knows. {@code commitInfos} has the commit index that each member reported. */
-    record LeaderView(
-            RaftPeer leader,
-            String leaderId,
-            long term,
-            List<RaftPeer> members,
-            List<CommitInfoProto> commitInfos) {
-
-        long getCommitIndex(String memberId) {
-            return commitInfos.stream()
-                    .filter(info -> info.getServer().getId().toStringUtf8().equals(memberId))
-                    .mapToLong(CommitInfoProto::getCommitIndex)
-                    .max()
-                    .orElse(-1);
-        }
-    }
+    record LeaderView(RaftPeer leader, List<RaftPeer> members, List<CommitInfoProto> commitInfos) {}
 
     private final RaftSettings settings;
     private final GroupDescriptor group;
@@ -48,6 +35,15 @@ final class GroupClient {
     GroupClient(RaftSettings settings, GroupDescriptor group) {
         this.settings = settings;
         this.group = group;
+    }
+
+    /** Returns -1 if {@code memberId} has reported no commit. */
+    static long getCommitIndex(Collection<CommitInfoProto> commitInfos, String memberId) {
+        return commitInfos.stream()
+                .filter(info -> info.getServer().getId().toStringUtf8().equals(memberId))
+                .mapToLong(CommitInfoProto::getCommitIndex)
+                .max()
+                .orElse(-1);
     }
 
     Optional<LeaderView> findLeader() {
@@ -65,8 +61,6 @@ final class GroupClient {
                     return Optional.of(
                             new LeaderView(
                                     peer,
-                                    info.getRoleInfoProto().getSelf().getId().toStringUtf8(),
-                                    info.getRoleInfoProto().getLeaderInfo().getTerm(),
                                     List.copyOf(info.getGroup().getPeers()),
                                     List.copyOf(info.getCommitInfos())));
                 }

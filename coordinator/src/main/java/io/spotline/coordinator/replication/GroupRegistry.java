@@ -45,7 +45,13 @@ public final class GroupRegistry {
             throw new UnusableStateException(
                     "no coordinator has ever used storeUri=" + layout.storeUri());
         }
-        return decisionLog.fenceGroup();
+        return decisionLog.fenceGroup(Integer.MAX_VALUE);
+    }
+
+    /** Fences {@code group} unless it is fenced, so that concurrent calls create one new epoch. */
+    void fenceGroup(GroupDescriptor group) throws IOException {
+        verifyGroup(group);
+        decisionLog.fenceGroup(group.getGroupEpoch());
     }
 
     /** Throws {@link UnusableStateException} unless {@code group} was created in this store. */

@@ -1,56 +1,72 @@
 package io.spotline.coordinator.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.util.JsonFormat;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.GroupClient.LeaderView;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this coordinator a member of the current group: it resumes the member on its disk, claims
- * an initial member id, or replaces the member at its address under a new id.
+ * an initial member id, or replaces the member at its address under a new id. It repairs an
+ * unhealthy member as {@link RepairPolicy} decides. Storage is discarded only once its member id is
+ * out of the configuration or its group is fenced.
  */
 public final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
-    private static final int MAX_STUCK_CHECK_COUNT = 50;
-    private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration ROLE_TIMEOUT = Duration.ofSeconds(1);
+
+    @FunctionalInterface
+    private interface Step {
+        void runStep() throws IOException;
+    }
 
     private final RaftSettings settings;
     private final List<String> addresses;
     private final DataDirectory dataDirectory;
     private final GroupRegistry registry;
     private final Runnable roleListener;
+    private final RepairPolicy repairPolicy;
+    private final PeerHttpClient peerClient;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile @Nullable RaftMember member;
     private volatile boolean isFenceSuspected;
     private @Nullable GroupDescriptor groupToJoin;
     private boolean isGroupVerified;
-    private boolean isConfirmedByLeader;
-    private boolean hasStartedMember;
-    private long previousLastIndex;
-    private long checkedTerm;
+    private boolean isResumed;
 
-    /** Present while this process has discarded its storage and has not found a working quorum. */
-    private OptionalLong discardNanos = OptionalLong.empty();
+    /** Set while the stored log cannot be applied, so that its server must not vote. */
+    private @Nullable String stateFailure;
 
-    private int stuckCheckCount;
+    /** The latest group, once this process has held a member id. An empty disk repairs nothing. */
+    private @Nullable GroupDescriptor groupToRepair;
+
     private String lastProblem = "";
 
     /** {@code roleListener} runs when the member or its role may have changed. */
@@ -65,10 +81,18 @@ public final class MemberSupervisor {
         this.dataDirectory = dataDirectory;
         this.registry = registry;
         this.roleListener = roleListener;
+        repairPolicy =
+                new RepairPolicy(settings.electionTimeout(), addresses.size(), System::nanoTime);
+        peerClient = new PeerHttpClient(settings.credentials());
     }
 
     public Optional<RaftMember> findMember() {
         return Optional.ofNullable(member);
+    }
+
+    /** Returns false if the member has applied no new entry for several election timeouts. */
+    public boolean isHealthy() {
+        return repairPolicy.isHealthy();
     }
 
     /** Makes the supervisor look for a newer group although this member has a leader. */
@@ -78,26 +102,22 @@ public final class MemberSupervisor {
 
     /** Runs until {@link #requestStop}, or throws an error that the operator must correct. */
     public void superviseMember() throws IOException, InterruptedException {
-        try {
+        try (peerClient) {
             do {
-                runCheck();
+                runStep(this::checkMember);
+                runStep(this::repairMember);
             } while (!stopSignal.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         } finally {
             stopMember();
         }
     }
 
-    private void runCheck() throws IOException {
+    private void runStep(Step step) throws IOException {
         try {
-            RaftMember current = member;
-            if (current == null) {
-                startMember();
-            } else {
-                checkMember(current);
-            }
+            step.runStep();
         } catch (IOException | RuntimeException e) {
             boolean isStoreMisconfigured =
-                    !hasStartedMember
+                    groupToRepair == null
                             && (e instanceof StoreAccessDeniedException
                                     || e instanceof ObjectNotFoundException);
             if (isStoreMisconfigured || e instanceof UnusableStateException) {
@@ -127,20 +147,34 @@ public final class MemberSupervisor {
         dataDirectory.deleteMember();
     }
 
-    /** A write to a full disk can leave storage that Ratis cannot open again. */
     private void resumeMember(MemberIdentity identity) throws IOException {
-        try {
+        if (stateFailure != null) {
+            replaceMember(identity.getGroup(), stateFailure);
+        } else if (hasFreeSpace()) {
             startServer(identity, StartupOption.RECOVER);
-        } catch (IOException e) {
-            if (e instanceof UnusableStateException) {
-                throw e;
-            }
-            discardMember(e.toString());
+        } else {
+            groupToRepair = identity.getGroup();
         }
+    }
+
+    /** A server that starts on a full disk fails, and Ratis then truncates its own files. */
+    private boolean hasFreeSpace() throws IOException {
+        if (dataDirectory.isFull()) {
+            logProblem(
+                    "the disk of %s is full; free at least %d bytes"
+                            .formatted(
+                                    dataDirectory.getRaftDirectory(),
+                                    DataDirectory.MIN_FREE_BYTES));
+            return false;
+        }
+        return true;
     }
 
     private void startNewMember() throws IOException {
         dataDirectory.deleteMember();
+        if (!hasFreeSpace()) {
+            return;
+        }
         GroupDescriptor group = groupToJoin;
         if (group == null || group.getGroupEpoch() != registry.readGroupEpoch()) {
             group = registry.openGroup(addresses);
@@ -150,22 +184,14 @@ public final class MemberSupervisor {
             Optional<String> initialId = registry.claimInitialMemberId(group, settings.address());
             if (initialId.isPresent()) {
                 formatMember(group, initialId.get());
-                isConfirmedByLeader = true;
                 return;
             }
             groupToJoin = group;
+            groupToRepair = groupToRepair == null ? null : group;
         }
         if (addresses.size() == 1) {
             LOG.warn("the only coordinator has lost its disk; recovering from the decision log");
-            registry.recoverGroup();
-            return;
-        }
-        if (discardNanos.isPresent()
-                && System.nanoTime() - discardNanos.getAsLong() > REJOIN_TIMEOUT.toNanos()) {
-            // Outdated or damaged disks can leave a group without a quorum that agrees on the log.
-            LOG.warn("no leader has readmitted this coordinator; recovering from the decision log");
-            registry.recoverGroup();
-            discardNanos = OptionalLong.empty();
+            registry.fenceGroup(group);
             return;
         }
         GroupClient client = new GroupClient(settings, group);
@@ -178,7 +204,6 @@ public final class MemberSupervisor {
         }
         // A new server closes itself if it receives requests for the old id, so remove that first.
         client.setMembers(view.get(), selectOtherMembers(view.get()));
-        discardNanos = OptionalLong.empty();
         formatMember(group, GroupRegistry.createReplacementMemberId(group, settings.address()));
         // The next check would do the same, but until then the group tolerates one loss fewer.
         confirmMembership(Objects.requireNonNull(member));
@@ -197,62 +222,126 @@ public final class MemberSupervisor {
     }
 
     private void startServer(MemberIdentity identity, StartupOption option) throws IOException {
+        boolean isFirstStart = groupToRepair == null;
+        groupToRepair = identity.getGroup();
         try {
             member =
                     new RaftMember(
                             identity,
                             settings,
-                            dataDirectory.getRaftDirectory(),
+                            dataDirectory,
                             option,
-                            roleListener);
+                            roleListener,
+                            repairPolicy::recordProgress);
         } catch (IOException e) {
-            throw hasStartedMember
-                    ? e
-                    : new UnusableStateException(
+            throw isFirstStart && needsOperator(e)
+                    ? new UnusableStateException(
                             e.getMessage()
-                                    + "; if the directory is corrupt, delete it to replace this member");
+                                    + "; if the directory is corrupt, delete it to replace this member")
+                    : new IOException(e.getMessage(), e);
         }
         LOG.info(
                 "started member {} of group epoch {} at {}",
                 identity.getMemberId(),
                 identity.getGroup().getGroupEpoch(),
                 settings.address());
-        hasStartedMember = true;
-        discardNanos = OptionalLong.empty();
-        stuckCheckCount = 0;
-        isConfirmedByLeader = false;
+        isResumed = option == StartupOption.RECOVER;
         roleListener.run();
     }
 
-    private void checkMember(RaftMember current) throws IOException {
+    /** True for a newer or corrupt format, and for a port in use, for which Ratis tries to exit. */
+    private static boolean needsOperator(@Nullable Throwable failure) {
+        return failure != null
+                && (failure instanceof UnusableStateException
+                        || failure instanceof ExitUtils.ExitException
+                        || needsOperator(failure.getCause()));
+    }
+
+    private void checkMember() throws IOException {
+        RaftMember current = member;
+        if (current == null) {
+            startMember();
+            return;
+        }
         IOException failure = current.getFailure();
         if (failure instanceof UnusableStateException) {
             throw failure;
         }
         if (failure != null) {
-            discardMember(failure.toString());
+            stateFailure = failure.toString();
+            stopMember();
             return;
         }
-        // A leader that outdated disks have elected can contradict entries that this member has
-        // applied.
-        isConfirmedByLeader &= current.getTerm() == checkedTerm || current.getTerm() <= 1;
-        checkedTerm = current.getTerm();
-        if (current.findLeaderTerm().isPresent()) {
-            isConfirmedByLeader = true;
-        } else if (!isConfirmedByLeader || !current.isVoter() || !current.isRunning()) {
-            confirmMembership(current);
-        }
-        if (member == null) {
-            return;
-        }
+        boolean isUnconfirmed =
+                isResumed && !current.hasProgressed() && current.findLeaderTerm().isEmpty();
         if (!current.isRunning()) {
             LOG.warn(
-                    "the Raft server of member {} has stopped; restarting it",
+                    "the Raft server of member {} has failed; restarting it",
                     current.getMemberId());
             stopMember();
-        } else if (!isGroupVerified || isFenceSuspected || current.findLeaderAddress().isEmpty()) {
+        }
+        // Ratis also closes a server whose member id has been removed or replaced.
+        if (isUnconfirmed || !current.isVoter() || member == null) {
+            confirmMembership(current);
+        }
+        if (member != null
+                && (!isGroupVerified
+                        || isFenceSuspected
+                        || current.findLeaderAddress().isEmpty())) {
             checkGroup(current.getGroup());
         }
+    }
+
+    private void repairMember() throws IOException {
+        GroupDescriptor group = groupToRepair;
+        if (group == null || repairPolicy.isHealthy()) {
+            return;
+        }
+        if (hasFreeSpace()) {
+            switch (repairPolicy.selectRepair(group.getGroupEpoch(), readPeerRoles(group))) {
+                case NONE -> {}
+                case RESTART_SERVER -> {
+                    logProblem("this member applies no new entries; restarting its Raft server");
+                    stopMember();
+                }
+                case REPLACE_MEMBER ->
+                        replaceMember(group, "it applies no new entries after a restart");
+                case RECOVER_GROUP -> {
+                    LOG.warn(
+                            "a quorum of group epoch {} runs but commits nothing; recovering from the decision log",
+                            group.getGroupEpoch());
+                    registry.fenceGroup(group);
+                }
+            }
+        } else {
+            repairPolicy.stopTimers();
+        }
+        // Only a working leader notices a fence, and Ratis can remember a leader that is gone.
+        if (member != null || dataDirectory.readIdentity().isPresent()) {
+            checkGroup(group);
+        }
+    }
+
+    /** Uses the REST API, which also replies while a coordinator has no Raft server. */
+    private List<String> readPeerRoles(GroupDescriptor group) throws IOException {
+        List<String> roles = new ArrayList<>();
+        for (CoordinatorAddress address : GroupRegistry.parseAddresses(group)) {
+            if (address.equals(settings.address())) {
+                continue;
+            }
+            URI uri = URI.create(address.getApiUrl() + "/health");
+            Optional<HttpResponse<byte[]>> reply =
+                    peerClient.sendRequest(
+                            HttpRequest.newBuilder(uri).timeout(ROLE_TIMEOUT).build());
+            if (reply.isPresent() && reply.get().statusCode() == HttpURLConnection.HTTP_OK) {
+                CoordinatorStatus.Builder status = CoordinatorStatus.newBuilder();
+                JsonFormat.parser()
+                        .ignoringUnknownFields()
+                        .merge(new String(reply.get().body(), UTF_8), status);
+                roles.add(status.getRole());
+            }
+        }
+        return roles;
     }
 
     private void checkGroup(GroupDescriptor group) throws IOException {
@@ -267,11 +356,11 @@ public final class MemberSupervisor {
         }
     }
 
-    /** Adds this member to the configuration, or discards it if its disk is outdated. */
+    /** Adds this member to the configuration, or replaces it if its disk is evidently outdated. */
     private void confirmMembership(RaftMember current) throws IOException {
         GroupClient client = new GroupClient(settings, current.getGroup());
         LeaderView view = client.findLeader().orElse(null);
-        if (view == null || view.term() < current.getTerm()) {
+        if (view == null) {
             return;
         }
         RaftPeer self = GroupRegistry.createPeer(current.getMemberId(), settings.address());
@@ -280,33 +369,34 @@ public final class MemberSupervisor {
             if (current.isRunning()) {
                 client.setMembers(view, Stream.concat(others.stream(), Stream.of(self)).toList());
                 LOG.info("member {} has caught up and joined the group", self.getId());
+            } else {
+                discardMember("its member id is not in the configuration");
             }
         } else if (!view.members().contains(self)) {
             discardMember("another member id has replaced it");
-        } else if (view.getCommitIndex(current.getMemberId()) > current.getLastIndex()) {
-            discardMember("its disk lacks entries that it had acknowledged");
-        } else {
-            checkCatchUp(current, view);
+        } else if (current.isRunning()
+                && GroupClient.getCommitIndex(view.commitInfos(), current.getMemberId())
+                        > current.getLastIndex()) {
+            replaceMember(current.getGroup(), "its disk lacks entries that it had acknowledged");
         }
     }
 
-    /** A leader never resends entries that a member has acknowledged and then lost. */
-    private void checkCatchUp(RaftMember current, LeaderView view) throws IOException {
-        long lastIndex = current.getLastIndex();
-        boolean isCaughtUp =
-                lastIndex >= view.getCommitIndex(view.leaderId())
-                        && current.getAppliedTerm() == view.term();
-        isConfirmedByLeader = isCaughtUp && current.hasMembers(view.members());
-        boolean isStuck =
-                !isConfirmedByLeader
-                        && (isCaughtUp || lastIndex == previousLastIndex)
-                        && current.findLeaderAddress().isPresent();
-        previousLastIndex = lastIndex;
-        stuckCheckCount = isStuck ? stuckCheckCount + 1 : 0;
-        if (stuckCheckCount > MAX_STUCK_CHECK_COUNT) {
-            discardMember(
-                    "its log or its members still differ from the leader's at index " + lastIndex);
+    /**
+     * Has the leader remove this member, which proves a quorum without it, and then discards it.
+     */
+    private void replaceMember(GroupDescriptor group, String reason) throws IOException {
+        GroupClient client = new GroupClient(settings, group);
+        LeaderView view = client.findLeader().orElse(null);
+        if (view == null) {
+            logProblem("this member waits for a leader to replace it: " + reason);
+            return;
         }
+        List<RaftPeer> others = selectOtherMembers(view);
+        // While the leader is adding this member, it refuses every other change.
+        if (others.size() < view.members().size()) {
+            client.setMembers(view, others);
+        }
+        discardMember(reason);
     }
 
     private List<RaftPeer> selectOtherMembers(LeaderView view) {
@@ -316,9 +406,9 @@ public final class MemberSupervisor {
 
     private void discardMember(String reason) throws IOException {
         LOG.warn("discarding the Raft storage of {}: {}", settings.address(), reason);
-        discardNanos = OptionalLong.of(System.nanoTime());
         stopMember();
         dataDirectory.deleteMember();
+        stateFailure = null;
     }
 
     private void stopMember() throws IOException {

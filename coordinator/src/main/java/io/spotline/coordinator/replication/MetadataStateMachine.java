@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -34,12 +35,15 @@ import org.jspecify.annotations.Nullable;
 final class MetadataStateMachine extends BaseStateMachine {
     private final MetadataState state = new MetadataState();
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final ConfigurationCopy configurationCopy;
     private final Runnable roleListener;
     private ByteString partialCommand = ByteString.EMPTY;
     private volatile @Nullable IOException failure;
+    private volatile boolean hasLogFailed;
 
     /** {@code roleListener} runs when this member may have gained or lost leadership. */
-    MetadataStateMachine(Runnable roleListener) {
+    MetadataStateMachine(ConfigurationCopy configurationCopy, Runnable roleListener) {
+        this.configurationCopy = configurationCopy;
         this.roleListener = roleListener;
     }
 
@@ -50,6 +54,16 @@ final class MetadataStateMachine extends BaseStateMachine {
     /** Returns the reason why this replica has stopped applying entries, or null. */
     @Nullable IOException getFailure() {
         return failure;
+    }
+
+    /** After one failed write, Ratis fails all later ones, but its server keeps voting. */
+    boolean hasLogFailed() {
+        return hasLogFailed;
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        hasLogFailed = true;
     }
 
     @Override
@@ -89,6 +103,7 @@ final class MetadataStateMachine extends BaseStateMachine {
         if (!partialCommand.isEmpty() || failure != null) {
             return RaftLog.INVALID_LOG_INDEX;
         }
+        configurationCopy.writePendingEntry();
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
         DurableFiles.writeMessage(file.toPath(), state.createImage(0));
@@ -151,6 +166,17 @@ final class MetadataStateMachine extends BaseStateMachine {
         if (isNewTerm) {
             roleListener.run();
         }
+    }
+
+    @Override
+    public void notifyConfigurationChanged(
+            long term, long index, RaftConfigurationProto configuration) {
+        configurationCopy.saveEntry(
+                LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setConfigurationEntry(configuration)
+                        .build());
     }
 
     @Override

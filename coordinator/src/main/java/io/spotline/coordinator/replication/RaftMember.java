@@ -3,6 +3,7 @@ package io.spotline.coordinator.replication;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.CommandFragment;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -11,15 +12,21 @@ import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateCommandResult;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -30,13 +37,19 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running Ratis server with its replica of the metadata. Thread-safe. */
 public final class RaftMember implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
     private final MemberIdentity identity;
     private final RaftSettings settings;
     private final MetadataStateMachine stateMachine;
@@ -44,19 +57,27 @@ public final class RaftMember implements AutoCloseable {
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
+    private final Lock commitLock = new ReentrantLock(true);
+    private volatile boolean hasProgressed;
 
+    /** {@code progressListener} runs when this member has applied a new entry as a voter. */
     RaftMember(
             MemberIdentity identity,
             RaftSettings settings,
-            Path storageDirectory,
+            DataDirectory dataDirectory,
             StartupOption startupOption,
-            Runnable roleListener)
+            Runnable roleListener,
+            Runnable progressListener)
             throws IOException {
         // Ratis otherwise exits the JVM when its port is in use.
         ExitUtils.disableSystemExit();
         this.identity = identity;
         this.settings = settings;
-        stateMachine = new MetadataStateMachine(roleListener);
+        ConfigurationCopy configurationCopy =
+                new ConfigurationCopy(dataDirectory.getLogDirectory(identity));
+        configurationCopy.restoreRatisFile();
+        stateMachine = new MetadataStateMachine(configurationCopy, roleListener);
+        Path storageDirectory = dataDirectory.getRaftDirectory();
         RaftGroup group = GroupRegistry.createRaftGroup(identity);
         server =
                 RaftServer.newBuilder()
@@ -67,10 +88,15 @@ public final class RaftMember implements AutoCloseable {
                         .setProperties(settings.createServerProperties(storageDirectory))
                         .setParameters(settings.createTlsParameters())
                         .build();
+        TermIndex lastEntry;
         try {
             server.start();
             division = server.getDivision(group.getGroupId());
-            verifyStoredMembers();
+            // Entries that are replayed from the disk are not progress.
+            lastEntry =
+                    Objects.requireNonNullElse(
+                            division.getRaftLog().getLastEntryTermIndex(),
+                            stateMachine.getLastAppliedTermIndex());
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException(
@@ -78,35 +104,77 @@ public final class RaftMember implements AutoCloseable {
                             .formatted(settings.address().getRaftEndpoint(), storageDirectory, e),
                     e);
         }
+        Thread.ofPlatform()
+                .daemon()
+                .name("raft-progress")
+                .start(
+                        () -> {
+                            try {
+                                monitorProgress(lastEntry, progressListener);
+                            } catch (InterruptedException e) {
+                                LOG.warn("the progress monitor was interrupted", e);
+                            }
+                        });
     }
 
-    /** Ratis stores its configuration without a checksum. */
-    private void verifyStoredMembers() throws IOException {
-        for (RaftPeer peer : division.getRaftConf().getAllPeers()) {
-            if (findAddress(peer).isEmpty()) {
-                throw new IOException("the stored configuration has the unknown member " + peer);
+    /** Reports progress, and commits an empty entry if this member leads an idle group. */
+    private void monitorProgress(TermIndex initialEntry, Runnable progressListener)
+            throws InterruptedException {
+        TermIndex previousEntry = initialEntry;
+        long nextPauseNanos = System.nanoTime();
+        while (isRunning() && getFailure() == null) {
+            TermIndex appliedEntry = stateMachine.getLastAppliedTermIndex();
+            if (appliedEntry.compareTo(previousEntry) > 0 && isVoter()) {
+                previousEntry = appliedEntry;
+                hasProgressed = true;
+                progressListener.run();
+            } else {
+                findLeaderTerm().ifPresent(this::commitEmptyFragment);
+            }
+            if (System.nanoTime() - nextPauseNanos > 0 && hasSilentJoiningFollower()) {
+                pauseCommits();
+                nextPauseNanos = System.nanoTime() + settings.getStagingTimeout().toNanos();
+            } else {
+                Thread.sleep(settings.electionTimeout());
             }
         }
     }
 
-    /** Compares ids and addresses; {@link RaftPeer#equals} ignores the latter. */
-    boolean hasMembers(List<RaftPeer> members) {
-        return describePeers(division.getRaftConf().getAllPeers()).equals(describePeers(members));
+    private boolean hasSilentJoiningFollower() {
+        return getFollowerInfos().stream()
+                .filter(info -> !isVoter(RaftPeerId.valueOf(info.getId().getId())))
+                .anyMatch(
+                        info ->
+                                info.getLastRpcElapsedTimeMs()
+                                        > settings.getStagingTimeout().toMillis());
     }
 
-    private static Set<String> describePeers(Collection<RaftPeer> peers) {
-        return peers.stream()
-                .map(peer -> peer.getId() + "@" + peer.getAddress())
-                .collect(Collectors.toSet());
+    /**
+     * Ratis checks its staging timeout only after two election timeouts without a commit. Until
+     * then, a member that died while joining blocks every other change of the configuration.
+     */
+    private void pauseCommits() throws InterruptedException {
+        LOG.warn("a joining member is silent; pausing commits so that Raft abandons it");
+        commitLock.lock();
+        try {
+            Thread.sleep(settings.electionTimeout().multipliedBy(3));
+        } finally {
+            commitLock.unlock();
+        }
     }
 
-    long getTerm() {
-        return division.getInfo().getCurrentTerm();
+    /** An empty fragment changes nothing, even between the fragments of a command. */
+    private void commitEmptyFragment(long term) {
+        try {
+            commitFragment(CommandFragment.newBuilder().setTerm(term).build());
+        } catch (IOException e) {
+            LOG.debug("cannot commit an empty entry in term={}", term, e);
+        }
     }
 
-    /** Returns the term of the last applied entry. */
-    long getAppliedTerm() {
-        return stateMachine.getLastAppliedTermIndex().getTerm();
+    /** Returns whether this server has applied a new entry as a voter since it started. */
+    boolean hasProgressed() {
+        return hasProgressed;
     }
 
     public MetadataState getState() {
@@ -146,8 +214,17 @@ public final class RaftMember implements AutoCloseable {
                 .findFirst();
     }
 
-    public boolean isVoter() {
-        return division.getRaftConf().getPeer(division.getId()) != null;
+    boolean isVoter() {
+        return isVoter(division.getId());
+    }
+
+    private boolean isVoter(RaftPeerId memberId) {
+        return division.getRaftConf().getPeer(memberId) != null;
+    }
+
+    /** Ratis ignores the vote of a member with an empty log, even if that is a voter. */
+    public boolean hasJoined() {
+        return isVoter() && stateMachine.getLastAppliedTermIndex().getIndex() >= 0;
     }
 
     /**
@@ -183,6 +260,7 @@ public final class RaftMember implements AutoCloseable {
                         .setType(RaftClientRequest.writeRequestType())
                         .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                         .build();
+        commitLock.lock();
         try {
             RaftClientReply reply = server.submitClientRequestAsync(request).join();
             if (!reply.isSuccess()) {
@@ -191,13 +269,19 @@ public final class RaftMember implements AutoCloseable {
             return reply.getMessage();
         } catch (CompletionException e) {
             throw new NotLeaderException("Raft failed the entry: " + e.getCause());
+        } finally {
+            commitLock.unlock();
         }
+    }
+
+    /** Returns an empty list unless this member leads. */
+    private List<ServerRpcProto> getFollowerInfos() {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
     }
 
     /** Returns the leader's view of each address of the group. */
     public List<CoordinatorStatus> createMemberStatuses() {
-        List<ServerRpcProto> followers =
-                division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+        List<ServerRpcProto> followers = getFollowerInfos();
         return GroupRegistry.parseAddresses(getGroup()).stream()
                 .map(address -> createMemberStatus(address, followers))
                 .toList();
@@ -215,15 +299,21 @@ public final class RaftMember implements AutoCloseable {
         for (ServerRpcProto follower : followers) {
             if (follower.getId().getAddress().equals(address.getRaftEndpoint())) {
                 RaftPeerId followerId = RaftPeerId.valueOf(follower.getId().getId());
-                RaftPeer voter = division.getRaftConf().getPeer(followerId);
                 status.setCoordinatorId(followerId.toString());
                 if (follower.getLastRpcElapsedTimeMs()
                         < 2 * settings.electionTimeout().toMillis()) {
-                    status.setRole(voter == null ? "joining" : "follower");
+                    status.setRole(hasFollowerJoined(followerId) ? "follower" : "joining");
                 }
             }
         }
         return status.build();
+    }
+
+    /** The leader's view of {@link #hasJoined}. */
+    private boolean hasFollowerJoined(RaftPeerId followerId) {
+        return isVoter(followerId)
+                && GroupClient.getCommitIndex(division.getCommitInfos(), followerId.toString())
+                        >= 0;
     }
 
     /** Returns the index of the last entry that this member has, in its log or in a snapshot. */
@@ -231,16 +321,40 @@ public final class RaftMember implements AutoCloseable {
         return division.getRaftLog().getNextIndex() - 1;
     }
 
+    /** Returns false if the server must be restarted. */
     boolean isRunning() {
-        return !division.getInfo().getLifeCycleState().isClosingOrClosed();
+        return !stateMachine.hasLogFailed()
+                && !division.getInfo().getLifeCycleState().isClosingOrClosed();
     }
 
     @Nullable IOException getFailure() {
         return stateMachine.getFailure();
     }
 
+    /**
+     * Throws {@link UnusableStateException} if the server does not stop, because it then keeps its
+     * port and its storage lock. Ratis waits forever if applying an entry fails during the close.
+     */
     @Override
     public void close() throws IOException {
-        server.close();
+        FutureTask<Boolean> closing =
+                new FutureTask<>(
+                        () -> {
+                            server.close();
+                            return true;
+                        });
+        Thread.ofPlatform().daemon().name("raft-close").start(closing);
+        try {
+            closing.get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException("cannot stop the Raft server", e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while the Raft server stops");
+        } catch (TimeoutException e) {
+            throw new UnusableStateException(
+                    "the Raft server of member %s has not stopped within %d s; restart this coordinator"
+                            .formatted(getMemberId(), CLOSE_TIMEOUT.toSeconds()));
+        }
     }
 }

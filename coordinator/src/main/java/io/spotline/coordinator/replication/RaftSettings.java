@@ -34,6 +34,13 @@ public record RaftSettings(
     /** Commands are split into entries of this size, so that none delays a heartbeat for long. */
     static final int FRAGMENT_BYTES = 1 << 20;
 
+    static final long SEGMENT_BYTES = 4L * FRAGMENT_BYTES;
+
+    /** Returns the silence after which a leader abandons a joining member. */
+    Duration getStagingTimeout() {
+        return electionTimeout.multipliedBy(6);
+    }
+
     RaftProperties createServerProperties(Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
@@ -52,11 +59,12 @@ public record RaftSettings(
         Log.Appender.setRetryPolicy(properties, "10ms,5, 200ms," + Integer.MAX_VALUE / 2);
 
         RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
+        RaftServerConfigKeys.setStagingTimeout(properties, convertDuration(getStagingTimeout()));
 
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(2L * FRAGMENT_BYTES));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(FRAGMENT_BYTES));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * FRAGMENT_BYTES));
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4L * FRAGMENT_BYTES));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
         // A power loss can tear the last entry. A truncated log is treated like an outdated disk.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         Log.setSegmentCacheNumMax(properties, 2);

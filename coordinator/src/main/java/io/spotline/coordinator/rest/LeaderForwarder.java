@@ -1,34 +1,28 @@
 package io.spotline.coordinator.rest;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.spotline.coordinator.replication.PeerHttpClient;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.security.Credentials;
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Lets a follower answer the web page, which can send requests only to its own origin. */
 final class LeaderForwarder implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LeaderForwarder.class);
     private static final String FORWARD_HEADER = "Spotline-Forward";
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final CoordinatorView coordinator;
     private final Credentials credentials;
-
-    /** Created at the first use, because it slows the coordinator's start. */
-    private @Nullable HttpClient client;
+    private final PeerHttpClient client;
 
     LeaderForwarder(CoordinatorView coordinator, Credentials credentials) {
         this.coordinator = coordinator;
         this.credentials = credentials;
+        client = new PeerHttpClient(credentials);
     }
 
     /**
@@ -49,32 +43,11 @@ final class LeaderForwarder implements AutoCloseable {
                         .header("Authorization", "Bearer " + credentials.getApiToken())
                         .timeout(TIMEOUT)
                         .build();
-        try {
-            return Optional.of(getClient().send(request, HttpResponse.BodyHandlers.ofByteArray()));
-        } catch (IOException e) {
-            LOG.debug("Cannot forward a request to {}", uri, e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        return Optional.empty();
-    }
-
-    private synchronized HttpClient getClient() {
-        if (client == null) {
-            client =
-                    HttpClient.newBuilder()
-                            .version(HttpClient.Version.HTTP_1_1)
-                            .proxy(HttpClient.Builder.NO_PROXY)
-                            .sslContext(credentials.createSslContext())
-                            .build();
-        }
-        return client;
+        return client.sendRequest(request);
     }
 
     @Override
-    public synchronized void close() {
-        if (client != null) {
-            client.shutdownNow();
-        }
+    public void close() {
+        client.close();
     }
 }

@@ -167,7 +167,8 @@ class MetadataStateTest {
             assertThat(last.entry().getFullEntryNumber())
                     .isGreaterThan(DecisionLog.MAX_DELTA_COUNT);
 
-            assertThat(log.fenceGroup()).isEqualTo(1);
+            assertThat(log.fenceGroup(0)).isEqualTo(1);
+            assertThat(log.fenceGroup(0)).as("a second fence of group epoch 0").isEqualTo(1);
             assertThat(log.appendEntry(DecisionLog.createNextEntry(last, 0, state))).isFalse();
             assertThat(log.replayEntries(log.readLastEntry(0))).isEqualTo(state.createImage(0));
         }
