@@ -69,6 +69,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private boolean areInputsFetched;
     private boolean isSlotReplaced;
     private long computeMicros;
+    private final long leaseNanos = System.nanoTime();
+    private long fetchMicros;
 
     TaskAttempt(TaskServices services, WorkerJob job, TaskSpec spec, Runnable finishListener) {
         this.services = services;
@@ -165,6 +167,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
         LoadedJob code = loadedJob;
         if (code != null && prefetchThreadCount == 0) {
             phase = Phase.COMPUTING;
+            fetchMicros = measureMicrosSinceLease();
             AttemptEnvironment environment =
                     new AttemptEnvironment(
                             services,
@@ -358,12 +361,23 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     private void reportResult(WorkerEvent.Builder event) {
+        LOG.debug(
+                "Task {} ended with {}: fetchMicros={} computeMicros={} totalMicros={}",
+                PartitionId.fromKey(spec.getKey()),
+                event.getEventCase(),
+                fetchMicros,
+                computeMicros,
+                measureMicrosSinceLease());
         phase = Phase.FINISHED;
         releaseInputs();
         finishListener.run();
         job.reportSourceRead(job.getSourceReads().takeBytes());
         reportEvent(event);
         job.removeAttempt();
+    }
+
+    private long measureMicrosSinceLease() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - leaseNanos);
     }
 
     private void reportEvent(WorkerEvent.Builder event) {
