@@ -28,12 +28,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(
+                createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }
 
+    /** Returns a parser for every command. */
     public static CommandLine createCommandLine() {
+        return createCommandLine("");
+    }
+
+    private static CommandLine createCommandLine(String subcommandName) {
         CommandLine commandLine =
-                new CommandLine(new SpotlineCommand())
+                SpotlineCommand.createTree(subcommandName)
                         .setExpandAtFiles(false)
                         .setCaseInsensitiveEnumValuesAllowed(true)
                         .setUsageHelpWidth(100)

@@ -96,6 +96,11 @@ final class CopyPolicy {
                                             + stage)
                             .putInputs(COPY_COUNT_INPUT, bestCount)
                             .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
+                            .putInputs(
+                                    "copy_cpu_seconds_per_gb",
+                                    model.copyCost().secondsPerByte() * 1e9)
+                            .putInputs(
+                                    "copy_cpu_seconds_per_file", model.copyCost().secondsPerFile())
                             .putInputs("unprotected_loss_seconds", unprotectedSeconds)
                             .setExpectedGainSeconds(unprotectedSeconds - bestSeconds)
                             .build());

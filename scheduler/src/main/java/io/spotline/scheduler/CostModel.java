@@ -12,13 +12,12 @@ record CostModel(
         RevocationRates rates,
         int workerCount,
         int slotCount,
-        double copyCpuSecondsPerByte,
+        CopyCostEstimator.CopyCost copyCost,
         double storeBytesPerSecond,
         double meanStageSeconds,
         double remainingSeconds,
         double[] stageEndSeconds,
         long nowMicros) {
-    private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
     private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 3e-9;
     private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
@@ -80,8 +79,8 @@ record CostModel(
     }
 
     double estimateCopySeconds(StageRun stage) {
-        return (stage.estimateStoredBytes() * copyCpuSecondsPerByte
-                        + stage.partitions.size() * COPY_CPU_SECONDS_PER_FILE)
+        return (stage.estimateStoredBytes() * copyCost.secondsPerByte()
+                        + stage.partitions.size() * copyCost.secondsPerFile())
                 / slotCount;
     }
 

@@ -73,13 +73,6 @@ final class Fleet {
         return slotCount;
     }
 
-    double computeCopyCpuSecondsPerByte() {
-        return getWorkers().stream()
-                .mapToDouble(worker -> worker.copyCpuSecondsPerByte)
-                .average()
-                .orElse(0);
-    }
-
     void addLoad(WorkerState worker, int loadChange) {
         workersByLoad.remove(worker);
         worker.load += loadChange;

@@ -20,6 +20,7 @@ final class ProtectionPlanner {
     private final Fleet fleet;
     private final RevocationEstimator estimator;
     private final StoreBandwidthEstimator bandwidth;
+    private final CopyCostEstimator copyCosts;
     private final CopyPolicy copyPolicy;
     private final CheckpointPolicy checkpointPolicy;
     private final Outbox outbox;
@@ -36,6 +37,7 @@ final class ProtectionPlanner {
         this.fleet = fleet;
         this.estimator = estimator;
         this.bandwidth = bandwidth;
+        this.copyCosts = new CopyCostEstimator(fleet);
         this.copyPolicy = new CopyPolicy(replicator);
         this.checkpointPolicy = new CheckpointPolicy(transfers);
         this.outbox = outbox;
@@ -43,6 +45,10 @@ final class ProtectionPlanner {
 
     void requestEvaluation() {
         nextEvaluationMicros = 0;
+    }
+
+    void recordCopy(long byteCount, long cpuMicros) {
+        copyCosts.addCopy(byteCount, cpuMicros);
     }
 
     double getUnannouncedRate() {
@@ -74,7 +80,7 @@ final class ProtectionPlanner {
                             rates,
                             fleet.getWorkerCount(),
                             Math.max(1, fleet.getSlotCount() / jobs.size()),
-                            fleet.computeCopyCpuSecondsPerByte(),
+                            copyCosts.estimateCost(),
                             bandwidth.getBytesPerSecond(),
                             jobSeconds / levelCount,
                             Math.max(

@@ -12,6 +12,9 @@ final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
+    /** For this long after its start, a worker runs code that is not yet compiled. */
+    private static final long WARM_UP_MICROS = 8_000_000;
+
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
 
@@ -29,7 +32,8 @@ final class Speculator {
     /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
     void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
         long nowMicros = outbox.getNowMicros();
-        if (nowMicros < nextScanMicros || findIdleWorker(null) == null) {
+        WorkerState idleWorker = findIdleWorker(null);
+        if (nowMicros < nextScanMicros || idleWorker == null) {
             return;
         }
         long intervalMicros = MAX_SCAN_INTERVAL_MICROS;
@@ -58,7 +62,9 @@ final class Speculator {
                     }
                     if (isQueued(attempt)
                             || isDoomed(attempt, meanMicros)
-                            || isStraggling(attempt, meanMicros)) {
+                            || isStraggling(attempt, meanMicros)
+                            || (isWarmingUp(attempt.worker, job)
+                                    && !isWarmingUp(idleWorker, job))) {
                         urgentAttempts.add(attempt);
                     } else if (isHedged) {
                         hedgedAttempts.add(attempt);
@@ -86,6 +92,11 @@ final class Speculator {
         return !attempt.hasStarted
                 && attempt.worker.load > attempt.worker.slotCount
                 && !attempt.partition.stage.usesStore();
+    }
+
+    private boolean isWarmingUp(WorkerState worker, JobRun job) {
+        return worker.startMicros > job.submittedMicros
+                && outbox.getNowMicros() < worker.startMicros + WARM_UP_MICROS;
     }
 
     private boolean isDoomed(Attempt attempt, double meanMicros) {

@@ -157,10 +157,12 @@ final class WorkerEvents {
         switch (result.getKind()) {
             case TRANSFER_KIND_COPY -> {
                 replicator.finishCopy(worker, result.getTransferId(), isSuccess);
-                JobReport.Builder counters = partition.stage.job.counters;
-                counters.setCopiedBytes(
-                        counters.getCopiedBytes()
-                                + (isSuccess ? (double) partition.storedBytes : 0));
+                if (isSuccess) {
+                    JobReport.Builder counters = partition.stage.job.counters;
+                    counters.setCopiedBytes(
+                            counters.getCopiedBytes() + (double) partition.storedBytes);
+                    planner.recordCopy(partition.storedBytes, result.getCopyCpuMicros());
+                }
             }
             case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
             case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);

@@ -45,7 +45,10 @@ final class WorkerLifecycle {
             }
         }
         parts.accountant.billUnregisteredTime(
-                worker, lossMicros != null ? lossMicros : worker.startMicros);
+                worker,
+                lossMicros != null
+                        ? lossMicros
+                        : worker.startMicros - registration.getLaunchMicros());
         parts.accountant.updatePriceSum();
         parts.placement.addWorker(worker);
         LeaderMessage.Builder message = outbox.getMessage(worker).setLeaderEpoch(leaderEpoch);

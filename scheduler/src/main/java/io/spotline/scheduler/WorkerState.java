@@ -10,8 +10,6 @@ import java.util.Set;
 
 /** One registration of a worker. A worker that registers again gets a new instance. */
 final class WorkerState {
-    private static final double DEFAULT_COPY_CPU_SECONDS_PER_BYTE = 2e-9;
-
     final long id;
     final Peer peer;
     final String pool;
@@ -19,8 +17,8 @@ final class WorkerState {
     final long diskBudgetBytes;
     final long startMicros;
 
-    /** CPU time of both ends together. */
-    final double copyCpuSecondsPerByte;
+    /** CPU time of both ends together, or 0. */
+    final double declaredCopyCpuSecondsPerByte;
 
     /** Increases with each registration; breaks ties deterministically. */
     final int sequenceNumber;
@@ -69,10 +67,7 @@ final class WorkerState {
                 registration.getDiskBudgetBytes() > 0
                         ? registration.getDiskBudgetBytes()
                         : Long.MAX_VALUE;
-        this.copyCpuSecondsPerByte =
-                registration.getCopyCpuSecondsPerByte() > 0
-                        ? registration.getCopyCpuSecondsPerByte()
-                        : DEFAULT_COPY_CPU_SECONDS_PER_BYTE;
+        this.declaredCopyCpuSecondsPerByte = registration.getCopyCpuSecondsPerByte();
         this.startMicros = nowMicros - registration.getUptimeMicros();
         this.sequenceNumber = sequenceNumber;
     }

@@ -12,6 +12,7 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.shuffle.PartitionServer;
@@ -75,7 +76,10 @@ public final class Worker implements AutoCloseable {
         slots = new SlotPool(config.slotCount(), config.memoryBudgetBytes());
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
-        server = new PartitionServer(config.credentials(), serverThreadCount, partitions, jars);
+        CopyCpuMeter copyCpu = new CopyCpuMeter();
+        server =
+                new PartitionServer(
+                        config.credentials(), serverThreadCount, partitions, jars, copyCpu);
         PeerClient.Settings peerSettings =
                 new PeerClient.Settings(
                         config.credentials(), config.peerTimeout(), config.isLoopbackTlsEnabled());
@@ -85,7 +89,13 @@ public final class Worker implements AutoCloseable {
         dispatcher =
                 new CommandDispatcher(
                         new TaskServices(
-                                fetchContext, session, store, jars, slots, config.compression()));
+                                fetchContext,
+                                session,
+                                store,
+                                jars,
+                                slots,
+                                copyCpu,
+                                config.compression()));
     }
 
     /** Returns once the partition server listens. The worker finds the leader in the background. */
@@ -233,6 +243,7 @@ public final class Worker implements AutoCloseable {
                                             .setPort(port))
                             .setPool(config.pool())
                             .setCopyCpuSecondsPerByte(config.copyCpuSecondsPerByte())
+                            .setLaunchMicros(TimeUnit.MICROSECONDS.convert(config.launchDuration()))
                             .setSlotCount(config.slotCount())
                             .setDiskBudgetBytes(partitions.getBudgetBytes())
                             .setUptimeMicros(

@@ -31,6 +31,7 @@ public record WorkerConfig(
         boolean isLoopbackTlsEnabled,
         Compression compression,
         double copyCpuSecondsPerByte,
+        Duration launchDuration,
         @Nullable CloudProvider cloudProvider,
         URI metadataUri) {
 
@@ -83,6 +84,7 @@ public record WorkerConfig(
         private boolean isLoopbackTlsEnabled;
         private @Nullable Compression compression;
         private double copyCpuSecondsPerByte;
+        private Duration launchDuration = Duration.ZERO;
         private @Nullable CloudProvider cloudProvider;
         private URI metadataUri = URI.create("http://169.254.169.254");
 
@@ -203,11 +205,17 @@ public record WorkerConfig(
         }
 
         /**
-         * Tells the policy the CPU time of a peer copy, both ends together. The default, 0, selects
-         * the leader's assumption.
+         * Tells the policy the CPU time of a peer copy, both ends together. The default, 0, leaves
+         * it to the leader's measurement.
          */
         public Builder setCopyCpuSecondsPerByte(double copyCpuSecondsPerByte) {
             this.copyCpuSecondsPerByte = copyCpuSecondsPerByte;
+            return this;
+        }
+
+        /** The time for which the process ran before the worker's start. Jobs are billed for it. */
+        public Builder setLaunchDuration(Duration launchDuration) {
+            this.launchDuration = launchDuration;
             return this;
         }
 
@@ -238,6 +246,7 @@ public record WorkerConfig(
                     isLoopbackTlsEnabled,
                     compression == null ? chooseCompression() : compression,
                     copyCpuSecondsPerByte,
+                    launchDuration,
                     cloudProvider,
                     metadataUri);
         }

@@ -42,6 +42,9 @@ public final class LocalCluster implements AutoCloseable {
     public static final String STORE_NAME = "store";
 
     private static final String AUTOSCALER_NAME = "autoscaler";
+    private static final String COORDINATOR_PREFIX = "coordinator-";
+    private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+    private static final long MIN_FREE_MEMORY_DIRECTORY_BYTES = 2L << 30;
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration START_POLL_TIMEOUT = Duration.ofSeconds(1);
@@ -51,6 +54,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterDescriptor descriptor;
     private final ProcessTable processes;
     private final @Nullable Reaper reaper;
+    private Path coordinatorDisksDirectory;
     private @Nullable Path keptLogDirectory;
     private boolean closed;
 
@@ -60,6 +64,7 @@ public final class LocalCluster implements AutoCloseable {
         this.descriptor = descriptor;
         this.reaper = reaper;
         processes = new ProcessTable(directory, reaper);
+        coordinatorDisksDirectory = directory.resolve("disks");
     }
 
     /**
@@ -148,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static String getCoordinatorName(int coordinatorIndex) {
-        return "coordinator-" + coordinatorIndex;
+        return COORDINATOR_PREFIX + coordinatorIndex;
     }
 
     private static LocalCluster createCluster(
@@ -242,9 +247,14 @@ public final class LocalCluster implements AutoCloseable {
     public void revokeProcesses(List<String> names) throws IOException, InterruptedException {
         processes.killProcesses(names);
         for (String name : names) {
-            if (Files.exists(getDiskDirectory(name))) {
-                Path trashDirectory = Files.createTempDirectory(directory.resolve("tmp"), name);
-                Files.move(getDiskDirectory(name), trashDirectory.resolve(name));
+            Path disk = getDiskDirectory(name);
+            if (Files.exists(disk)) {
+                Path trashParent =
+                        disk.startsWith(directory)
+                                ? directory.resolve("tmp")
+                                : coordinatorDisksDirectory;
+                Path trashDirectory = Files.createTempDirectory(trashParent, name);
+                Files.move(disk, trashDirectory.resolve(name));
                 Thread.ofPlatform().daemon().start(() -> deleteTrash(trashDirectory));
             }
         }
@@ -345,7 +355,23 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path getDiskDirectory(String processName) {
-        return directory.resolve("disks").resolve(processName);
+        return (processName.startsWith(COORDINATOR_PREFIX)
+                        ? coordinatorDisksDirectory
+                        : directory.resolve("disks"))
+                .resolve(processName);
+    }
+
+    /**
+     * Gives the coordinators of this temporary cluster disks in memory, if there is room. On the
+     * workers' disk, each fsync of the Raft log can wait seconds for their writes and deletions.
+     * Call it before {@link #startProcesses}.
+     */
+    public void separateCoordinatorDisks() throws IOException {
+        if (Files.isWritable(MEMORY_DIRECTORY)
+                && MEMORY_DIRECTORY.toFile().getUsableSpace() >= MIN_FREE_MEMORY_DIRECTORY_BYTES) {
+            coordinatorDisksDirectory = Files.createTempDirectory(MEMORY_DIRECTORY, "spotline-");
+            deleteOnClose(coordinatorDisksDirectory);
+        }
     }
 
     /** Makes {@link #close} copy the logs to {@code destination}, unless that is null. */

@@ -3,6 +3,8 @@ package io.spotline.cli.command;
 import io.spotline.cli.demo.DemoCommand;
 import io.spotline.cli.simulate.SimulateCommand;
 import io.spotline.cli.simulate.SimulateSweepCommand;
+import java.util.List;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
@@ -15,34 +17,55 @@ import picocli.CommandLine.ScopeType;
         versionProvider = SpotlineCommand.VersionProvider.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        abbreviateSynopsis = true,
-        subcommands = {
-            DemoCommand.class,
-            NewCommand.class,
-            RunCommand.class,
-            ClusterCommand.class,
-            SubmitCommand.class,
-            StatusCommand.class,
-            JobsCommand.class,
-            CancelCommand.class,
-            LogsCommand.class,
-            ReportCommand.class,
-            ExplainCommand.class,
-            GetCommand.class,
-            PutCommand.class,
-            CredentialsCommand.class,
-            CoordinatorCommand.class,
-            WorkerCommand.class,
-            StoreCommand.class,
-            ChaosCommand.class,
-            TraceCommand.class,
-            SimulateCommand.class,
-            SimulateSweepCommand.class,
-            LoadTestCommand.class,
-            CompletionCommand.class,
-            TrainCommand.class
-        })
+        abbreviateSynopsis = true)
 public final class SpotlineCommand {
+    private static final List<Class<?>> SUBCOMMANDS =
+            List.of(
+                    DemoCommand.class,
+                    NewCommand.class,
+                    RunCommand.class,
+                    ClusterCommand.class,
+                    SubmitCommand.class,
+                    StatusCommand.class,
+                    JobsCommand.class,
+                    CancelCommand.class,
+                    LogsCommand.class,
+                    ReportCommand.class,
+                    ExplainCommand.class,
+                    GetCommand.class,
+                    PutCommand.class,
+                    CredentialsCommand.class,
+                    CoordinatorCommand.class,
+                    WorkerCommand.class,
+                    StoreCommand.class,
+                    ChaosCommand.class,
+                    TraceCommand.class,
+                    SimulateCommand.class,
+                    SimulateSweepCommand.class,
+                    LoadTestCommand.class,
+                    CompletionCommand.class,
+                    TrainCommand.class);
+
+    private SpotlineCommand() {}
+
+    /**
+     * Returns the command tree. If {@code subcommandName} names a subcommand, the tree has only
+     * that one, because building all of them takes a fifth of a worker's start.
+     */
+    public static CommandLine createTree(String subcommandName) {
+        List<Class<?>> matches =
+                SUBCOMMANDS.stream()
+                        .filter(
+                                type ->
+                                        type.getAnnotation(Command.class)
+                                                .name()
+                                                .equals(subcommandName))
+                        .toList();
+        CommandLine root = new CommandLine(new SpotlineCommand());
+        (matches.isEmpty() ? SUBCOMMANDS : matches).forEach(root::addSubcommand);
+        return root;
+    }
+
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {

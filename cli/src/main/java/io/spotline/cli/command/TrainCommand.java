@@ -89,7 +89,7 @@ final class TrainCommand implements Callable<Integer> {
                 Installation.getExamplesJar().toString(),
                 "io.spotline.examples.OperatorTour",
                 "--arg=orders=" + ORDER_COUNT,
-                "--output=" + directory.resolve("tour").toAbsolutePath(),
+                "--output=s3://training/tour",
                 "--wait");
         runCommand("get", "s3://training/output", directory.resolve("output").toString());
         runCommand("cluster", "status");

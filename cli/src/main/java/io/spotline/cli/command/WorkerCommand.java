@@ -10,6 +10,7 @@ import io.spotline.worker.CloudProvider;
 import io.spotline.worker.Worker;
 import io.spotline.worker.WorkerConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -120,7 +121,8 @@ final class WorkerCommand implements Callable<Integer> {
             names = "--copy-cpu",
             paramLabel = "SECONDS_PER_GB",
             converter = Converters.PositiveNumber.class,
-            description = "The CPU time of a peer copy at both ends, for the policy. Default: 2.")
+            description =
+                    "The CPU time of a peer copy at both ends, for the policy. Default: measured.")
     private double copyCpuSecondsPerGb;
 
     @Override
@@ -152,6 +154,8 @@ final class WorkerCommand implements Callable<Integer> {
         Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
         Optional.ofNullable(compression).ifPresent(builder::setCompression);
         return builder.setCloudProvider(cloudProvider)
+                .setLaunchDuration(
+                        Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()))
                 .setCopyCpuSecondsPerByte(copyCpuSecondsPerGb / 1e9)
                 .setLoopbackTlsEnabled(isLoopbackTlsEnabled)
                 .buildConfig();

@@ -24,6 +24,7 @@ public final class TemporaryClusterOptions {
     /** Returns a cluster whose processes have not been started. */
     public LocalCluster createCluster(ClusterConfig config) throws IOException {
         LocalCluster cluster = LocalCluster.createTemporaryCluster(workDirectory, config);
+        cluster.separateCoordinatorDisks();
         cluster.keepLogs(logDirectory);
         return cluster;
     }

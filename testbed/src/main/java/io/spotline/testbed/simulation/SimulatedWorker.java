@@ -321,7 +321,6 @@ final class SimulatedWorker {
                                         .setPort(1))
                         .setPool(formatPool(getPoolIndex()))
                         .setSlotCount(cluster.fleet.slotCount())
-                        .setCopyCpuSecondsPerByte(cluster.fleet.copyCpuSecondsPerByte())
                         .setDiskBudgetBytes((long) cluster.fleet.diskBudgetBytes())
                         .setUptimeMicros(cluster.clock.getNowMicros() - startMicros)
                         .setLeaderEpoch(leaderEpoch);

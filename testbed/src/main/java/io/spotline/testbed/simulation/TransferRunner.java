@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs one worker's copies, checkpoint uploads and restores. */
 final class TransferRunner {
     /** The shortest time in which a transfer fails. */
+    private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
+
     private static final double REJECTION_SECONDS = 0.001;
 
     private static final class ActiveTransfer {
@@ -22,6 +24,7 @@ final class TransferRunner {
         final SimulatedPartition partition;
         SimulatedStore.@Nullable Request storeRequest;
         int pendingFlowCount;
+        double cpuSeconds;
 
         ActiveTransfer(Transfer order, SimulatedPartition partition) {
             this.order = order;
@@ -101,7 +104,9 @@ final class TransferRunner {
             return;
         }
         double byteCount = (double) transfer.partition.storedBytes;
-        double cpuSeconds = byteCount * cluster.fleet.copyCpuSecondsPerByte();
+        double cpuSeconds =
+                COPY_CPU_SECONDS_PER_FILE + byteCount * cluster.fleet.copyCpuSecondsPerByte();
+        transfer.cpuSeconds = cpuSeconds;
         worker.tasks.chargeCpu(cpuSeconds / 2);
         source.tasks.chargeCpu(cpuSeconds / 2);
         cluster.meter.copiedBytes += byteCount;
@@ -215,6 +220,8 @@ final class TransferRunner {
                                             .setTransferId(transfer.order.getTransferId())
                                             .setKind(transfer.order.getKind())
                                             .setOutcome(outcome)
+                                            .setCopyCpuMicros(
+                                                    EventQueue.toMicros(transfer.cpuSeconds))
                                             .setPartition(info)));
         }
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.MessageCodec;
@@ -40,10 +41,16 @@ public final class PartitionServer implements AutoCloseable {
     private final Credentials credentials;
     private final Transport transport;
     private final ResponseEncoder encoder;
+    private final CopyCpuMeter copyCpu;
     private final AtomicLong bufferedBytes = new AtomicLong();
 
     public PartitionServer(
-            Credentials credentials, int threadCount, PartitionStore partitions, JarCache jars) {
+            Credentials credentials,
+            int threadCount,
+            PartitionStore partitions,
+            JarCache jars,
+            CopyCpuMeter copyCpu) {
+        this.copyCpu = copyCpu;
         this.credentials = credentials;
         transport = new Transport(credentials, "worker-server", threadCount);
         encoder = new ResponseEncoder(partitions, jars);
@@ -128,12 +135,22 @@ public final class PartitionServer implements AutoCloseable {
             if (isWriting || requests.isEmpty()) {
                 return;
             }
+            ReadRequest request = requests.remove();
+            if (request.getKind() == ReadKind.READ_KIND_WHOLE_FILE) {
+                long startNanos = copyCpu.getThreadNanos();
+                sendResponse(context, request);
+                copyCpu.addSendingTime(startNanos);
+            } else {
+                sendResponse(context, request);
+            }
+        }
+
+        private void sendResponse(ChannelHandlerContext context, ReadRequest request) {
             int maxPayloadBytes =
                     bufferedBytes.get() < BUFFER_BUDGET_BYTES
                             ? ResponseEncoder.MAX_PAYLOAD_BYTES
                             : ResponseEncoder.MIN_PAYLOAD_BYTES;
-            ByteBuf response =
-                    encoder.encodeResponse(requests.remove(), maxPayloadBytes, context.alloc());
+            ByteBuf response = encoder.encodeResponse(request, maxPayloadBytes, context.alloc());
             int responseBytes = response.readableBytes();
             bufferedBytes.addAndGet(responseBytes);
             isWriting = true;

@@ -145,6 +145,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private Result downloadPartition() throws IOException {
         Path file = downloadFile;
         boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
+        long startNanos = services.copyCpu().getThreadNanos();
         try {
             long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);
             PartitionInfo info =
@@ -152,6 +153,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                             .setKey(transfer.getKey())
                             .setComputeMicros(computeMicros)
                             .build();
+            if (isCopy) {
+                services.copyCpu().addStoringTime(startNanos);
+            }
             return createSuccess(info, file);
         } catch (IOException e) {
             DataDirectory.deleteTree(file);
@@ -211,6 +215,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                 && !updateInventory(result)) {
             result = createFailure(TransferOutcome.TRANSFER_OUTCOME_FAILED);
         }
+        boolean isCopied =
+                transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
+                        && result.outcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
         services.events()
                 .reportEvent(
                         WorkerEvent.newBuilder()
@@ -219,6 +226,10 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                                 .setTransferId(transfer.getTransferId())
                                                 .setKind(transfer.getKind())
                                                 .setOutcome(result.outcome())
+                                                .setCopyCpuMicros(
+                                                        isCopied
+                                                                ? services.copyCpu().takeMicros()
+                                                                : 0)
                                                 .setPartition(result.info())));
     }
 

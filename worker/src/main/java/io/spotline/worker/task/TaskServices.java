@@ -4,6 +4,7 @@ import io.spotline.execution.partition.Compression;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.PeerDownloader;
 
@@ -14,6 +15,7 @@ public record TaskServices(
         StoreClient store,
         JarCache jars,
         SlotPool slots,
+        CopyCpuMeter copyCpu,
         Compression compression) {
     WorkerLoop getLoop() {
         return fetchContext.loop();

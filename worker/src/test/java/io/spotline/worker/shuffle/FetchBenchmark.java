@@ -46,7 +46,8 @@ final class FetchBenchmark {
         DataDirectory directory = new DataDirectory(root, 1);
         PartitionStore holder = new PartitionStore(loop, _ -> {}, directory, Long.MAX_VALUE);
         int port =
-                new PartitionServer(credentials, 1, holder, new JarCache(directory))
+                new PartitionServer(
+                                credentials, 1, holder, new JarCache(directory), new CopyCpuMeter())
                         .bindPort(Addresses.parseAddress("127.0.0.1:0"));
         LocationUpdate.Builder update = LocationUpdate.newBuilder();
         for (int index = 0; index < PEER_COUNT; index++) {
