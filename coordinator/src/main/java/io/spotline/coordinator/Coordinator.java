@@ -7,6 +7,7 @@ import io.spotline.coordinator.leader.WorkerEndpoint;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
+import io.spotline.coordinator.replication.LeaderWatcher;
 import io.spotline.coordinator.replication.MemberSupervisor;
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.coordinator.replication.RaftSettings;
@@ -158,13 +159,21 @@ public final class Coordinator implements AutoCloseable {
         Duration heartbeatInterval =
                 Collections.min(
                         List.of(MAX_HEARTBEAT_INTERVAL, config.workerTimeout().dividedBy(4)));
+        ControlTimeouts timeouts = new ControlTimeouts(heartbeatInterval, config.workerTimeout());
         addResource(
                 ControlServer.start(
                         transport,
                         new InetSocketAddress(
                                 config.address().host(), config.address().getWorkerPort()),
-                        new ControlTimeouts(heartbeatInterval, config.workerTimeout()),
+                        timeouts,
                         workerEndpoint));
+        new LeaderWatcher(memberSupplier)
+                .start(
+                        transport,
+                        timeouts,
+                        config.groupAddresses().stream()
+                                .filter(address -> !address.equals(config.address()))
+                                .toList());
     }
 
     private void startLoop(String name, Loop loop, Runnable stopRequest) {

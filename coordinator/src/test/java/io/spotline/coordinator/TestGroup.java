@@ -119,9 +119,13 @@ public final class TestGroup implements AutoCloseable {
     }
 
     void startMember(int index) throws IOException {
+        startMember(index, createConfig(index));
+    }
+
+    void startMember(int index, CoordinatorConfig memberConfig) throws IOException {
         members[index] =
                 Coordinator.start(
-                        createConfig(index),
+                        memberConfig,
                         new CoordinatorEnvironment(
                                 store.createClient(),
                                 config -> schedulerFactory.apply(config),

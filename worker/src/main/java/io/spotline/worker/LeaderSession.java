@@ -7,46 +7,33 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.Addresses;
-import io.spotline.protocol.transport.ControlClient;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import io.spotline.protocol.transport.ControlTimeouts;
+import io.spotline.protocol.transport.StandbyConnections;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the leader, registers with it and reports events. The state is confined to the worker loop,
- * while the socket and its heartbeats have an event loop of their own.
+ * Registers with the leader that invites it, and reports events. The state is confined to the
+ * worker loop, while the sockets and their heartbeats have an event loop of their own.
  *
- * <p>Handshakes with different coordinators overlap, so a paused one delays nothing. Only one
- * connection at a time carries a registration. Events that occur without such a connection are
- * dropped, because the next registration describes their effect.
+ * <p>Only one connection at a time carries a registration, and the others are on standby. Events
+ * that occur without a registration are dropped, because the next one describes their effect.
  */
 final class LeaderSession implements EventSink {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
-    private static final long MIN_RETRY_MILLIS = 20;
-    private static final long MAX_RETRY_MILLIS = 200;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_EVENTS_PER_REPORT = 512;
     private static final int FAILURES_PER_WARNING = 100;
-
-    /**
-     * No successor exists this soon after a leader's connection has closed. Until then, a fleet's
-     * handshakes and registrations would only take CPU time from the election.
-     */
-    private static final Duration ELECTION_DELAY = Duration.ofMillis(600);
 
     /** The rest of the worker. Called on the worker loop. */
     interface Owner {
@@ -61,85 +48,45 @@ final class LeaderSession implements EventSink {
     }
 
     private final WorkerLoop loop;
-    private final Transport transport;
-    private final ControlTimeouts timeouts;
     private final Owner owner;
     private final List<InetSocketAddress> addresses;
-    private final Set<InetSocketAddress> connectingAddresses = new HashSet<>();
+    private final StandbyConnections connections;
     private final List<WorkerEvent> pendingEvents = new ArrayList<>();
     private @Nullable ControlConnection<WorkerMessage> registeredConnection;
     private boolean hasLeader;
-
-    /** The only address to try during {@code ELECTION_DELAY}. */
-    private @Nullable InetSocketAddress closedLeaderAddress;
-
-    private boolean isRetryScheduled;
-    private boolean isHintAllowed = true;
+    private long invitationEpoch;
     private long highestEpoch;
     private StatePosition resolvedPosition = StatePosition.getDefaultInstance();
-    private long retryMillis = MIN_RETRY_MILLIS;
-    private int nextAddressIndex;
     private int failureCount;
 
-    LeaderSession(WorkerConfig config, WorkerLoop loop, Transport transport, Owner owner) {
+    LeaderSession(
+            WorkerConfig config, long workerId, WorkerLoop loop, Transport transport, Owner owner) {
         this.loop = loop;
-        this.transport = transport;
         this.owner = owner;
-        timeouts = new ControlTimeouts(config.heartbeatInterval(), config.leaderTimeout());
         addresses = config.coordinatorAddresses();
+        connections =
+                new StandbyConnections(
+                        transport,
+                        new ControlTimeouts(config.heartbeatInterval(), config.leaderTimeout()),
+                        workerId,
+                        Listener::new);
     }
 
     boolean hasLeader() {
         return hasLeader;
     }
 
-    /** Tries the next address, and keeps trying until a connection carries a registration. */
-    void findLeader() {
-        if (registeredConnection != null) {
-            return;
-        }
-        isHintAllowed = true;
-        if (closedLeaderAddress != null) {
-            connectCoordinator(closedLeaderAddress);
-            scheduleRetry();
-            return;
-        }
-        for (int count = 0; count < addresses.size(); count++) {
-            InetSocketAddress address = addresses.get(nextAddressIndex);
-            nextAddressIndex = (nextAddressIndex + 1) % addresses.size();
-            if (connectCoordinator(address)) {
-                break;
-            }
-        }
-        scheduleRetry();
+    void connectCoordinators() {
+        addresses.forEach(connections::addAddress);
+        loop.scheduleAction(POLL_INTERVAL, this::pollCoordinators);
     }
 
-    private void scheduleRetry() {
-        if (isRetryScheduled) {
-            return;
+    /** Finds a leader that is not among the addresses, or whose invitation was declined. */
+    private void pollCoordinators() {
+        if (registeredConnection == null) {
+            connections.requestInvitations();
         }
-        isRetryScheduled = true;
-        long delayMillis = ThreadLocalRandom.current().nextLong(retryMillis / 2, retryMillis + 1);
-        retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
-        loop.scheduleAction(
-                Duration.ofMillis(delayMillis),
-                () -> {
-                    isRetryScheduled = false;
-                    findLeader();
-                });
-    }
-
-    private boolean connectCoordinator(InetSocketAddress address) {
-        if (!connectingAddresses.add(address)) {
-            return false;
-        }
-        try {
-            ControlClient.connect(transport, address, timeouts, new Listener(address));
-        } catch (IOException e) {
-            connectingAddresses.remove(address);
-            logFailure(address, e);
-        }
-        return true;
+        loop.scheduleAction(POLL_INTERVAL, this::pollCoordinators);
     }
 
     private void logFailure(InetSocketAddress address, @Nullable Throwable cause) {
@@ -175,11 +122,20 @@ final class LeaderSession implements EventSink {
         pendingEvents.clear();
     }
 
-    private void sendRegistration(ControlConnection<WorkerMessage> connection) {
-        if (registeredConnection != null) {
-            connection.close();
-            return;
+    /** A later epoch replaces a leader that is paused or cut off, without waiting for a timeout. */
+    private void handleInvitation(ControlConnection<WorkerMessage> connection, long epoch) {
+        if (epoch < highestEpoch) {
+            LOG.info("Declining invitationEpoch={}, which is below {}", epoch, highestEpoch);
+        } else if (registeredConnection == null || epoch > invitationEpoch) {
+            if (!connection.equals(registeredConnection)) {
+                abandonConnection();
+                sendRegistration(connection);
+            }
+            invitationEpoch = epoch;
         }
+    }
+
+    private void sendRegistration(ControlConnection<WorkerMessage> connection) {
         registeredConnection = connection;
         connection.sendMessage(
                 WorkerMessage.newBuilder()
@@ -191,12 +147,20 @@ final class LeaderSession implements EventSink {
         owner.handleRegistrationSent();
     }
 
-    private void handleMessage(InetSocketAddress address, LeaderMessage message) {
-        if (message.hasNotLeader()) {
-            abandonConnection();
+    private void handleMessage(
+            InetSocketAddress address,
+            ControlConnection<WorkerMessage> connection,
+            LeaderMessage message) {
+        if (message.getInvitationEpoch() > 0) {
+            handleInvitation(connection, message.getInvitationEpoch());
+        } else if (message.hasNotLeader()) {
             followHint(message.getNotLeader().getLeaderAddress());
-            return;
+        } else if (connection.equals(registeredConnection)) {
+            handleLeaderMessage(address, message);
         }
+    }
+
+    private void handleLeaderMessage(InetSocketAddress address, LeaderMessage message) {
         if (!hasLeader) {
             if (message.getLeaderEpoch() < highestEpoch) {
                 LOG.info(
@@ -220,12 +184,10 @@ final class LeaderSession implements EventSink {
         owner.handleCommands(message);
     }
 
-    // One hint per retry interval: two coordinators can name each other during an election.
     private void followHint(String leaderAddress) {
-        if (isHintAllowed && !leaderAddress.isEmpty()) {
-            isHintAllowed = false;
+        if (registeredConnection == null && !leaderAddress.isEmpty()) {
             try {
-                connectCoordinator(Addresses.parseAddress(leaderAddress));
+                connections.addAddress(Addresses.parseAddress(leaderAddress));
             } catch (IllegalArgumentException e) {
                 LOG.warn("Ignoring a leader hint: {}", e.getMessage());
             }
@@ -240,13 +202,11 @@ final class LeaderSession implements EventSink {
         pendingEvents.clear();
         if (hasLeader) {
             hasLeader = false;
-            retryMillis = MIN_RETRY_MILLIS;
             owner.handleLeaderLoss();
         }
-        scheduleRetry();
     }
 
-    /** Moves the callbacks of one connection to the worker loop. */
+    /** Moves the callbacks of the connections to one address to the worker loop. */
     private final class Listener implements ControlListener<LeaderMessage, WorkerMessage> {
         private final InetSocketAddress address;
 
@@ -255,19 +215,9 @@ final class LeaderSession implements EventSink {
         }
 
         @Override
-        public void onConnected(ControlConnection<WorkerMessage> connection) {
-            loop.postAction(() -> sendRegistration(connection));
-        }
-
-        @Override
         public void onMessage(ControlConnection<WorkerMessage> connection, LeaderMessage message) {
             if (message.getSerializedSize() > 0) {
-                loop.postAction(
-                        () -> {
-                            if (connection.equals(registeredConnection)) {
-                                handleMessage(address, message);
-                            }
-                        });
+                loop.postAction(() -> handleMessage(address, connection, message));
             }
         }
 
@@ -279,14 +229,9 @@ final class LeaderSession implements EventSink {
 
         private void handleClose(
                 ControlConnection<WorkerMessage> connection, @Nullable Throwable cause) {
-            connectingAddresses.remove(address);
             boolean isRegistered = connection.equals(registeredConnection);
             if (isRegistered && hasLeader) {
                 LOG.info("Lost the leader: {}", cause == null ? "closed" : cause.toString());
-                if (!(cause instanceof SocketTimeoutException)) {
-                    closedLeaderAddress = address;
-                    loop.scheduleAction(ELECTION_DELAY, () -> closedLeaderAddress = null);
-                }
             } else if (!hasLeader) {
                 logFailure(address, cause);
             }

@@ -69,7 +69,7 @@ public final class Worker implements AutoCloseable {
         controlTransport = new Transport(config.credentials(), "worker-control", 1);
         loopTransport = new Transport(config.credentials(), "worker-loop", 1);
         loop = new WorkerLoop(loopTransport.getEventLoops().next(), this::handleFailure);
-        session = new LeaderSession(config, loop, controlTransport, new SessionOwner());
+        session = new LeaderSession(config, workerId, loop, controlTransport, new SessionOwner());
         partitions = new PartitionStore(loop, session, directory, diskBudgetBytes);
         memory = new MemoryPool(config.fetchBudgetBytes());
         store = new StoreClient(loop, session);
@@ -120,7 +120,7 @@ public final class Worker implements AutoCloseable {
         port =
                 server.bindPort(
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
-        loop.postAction(session::findLeader);
+        loop.postAction(session::connectCoordinators);
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
         loop.runBlocking(directory::deleteAbandonedDirectories);

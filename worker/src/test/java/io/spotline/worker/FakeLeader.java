@@ -24,7 +24,12 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
     private final BlockingQueue<Session> newSessions = new LinkedBlockingQueue<>();
     private final Map<ControlConnection<LeaderMessage>, Session> sessions =
             new ConcurrentHashMap<>();
-    private volatile LeaderMessage automaticReply;
+    private final BlockingQueue<ControlConnection<LeaderMessage>> standbyConnections =
+            new LinkedBlockingQueue<>();
+
+    /** By default no worker declines, so that tests choose the epoch in their reply. */
+    private volatile LeaderMessage standbyReply =
+            LeaderMessage.newBuilder().setInvitationEpoch(100).build();
 
     /** One connection of one worker. */
     record Session(
@@ -52,21 +57,25 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
     }
 
     FakeLeader(Transport transport) throws IOException {
+        this(transport, new ControlTimeouts(Duration.ofMillis(50), Duration.ofSeconds(60)));
+    }
+
+    FakeLeader(Transport transport, ControlTimeouts timeouts) throws IOException {
         server =
                 ControlServer.start(
-                        transport,
-                        Addresses.parseAddress("127.0.0.1:0"),
-                        new ControlTimeouts(Duration.ofMillis(50), Duration.ofSeconds(60)),
-                        this);
+                        transport, Addresses.parseAddress("127.0.0.1:0"), timeouts, this);
     }
 
     String getAddress() {
         return Addresses.formatAddress(server.getAddress());
     }
 
-    /** Answers every later registration with {@code reply}. */
-    void replyToAll(LeaderMessage reply) {
-        automaticReply = reply;
+    void setStandbyReply(LeaderMessage.Builder reply) {
+        standbyReply = reply.build();
+    }
+
+    ControlConnection<LeaderMessage> awaitStandby() throws InterruptedException {
+        return standbyConnections.take();
     }
 
     Session awaitRegistration() throws InterruptedException {
@@ -81,7 +90,10 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
 
     @Override
     public void onMessage(ControlConnection<LeaderMessage> connection, WorkerMessage message) {
-        if (message.hasRegistration()) {
+        if (message.hasStandby()) {
+            standbyConnections.add(connection);
+            connection.sendMessage(standbyReply);
+        } else if (message.hasRegistration()) {
             Session session =
                     new Session(
                             connection,
@@ -90,10 +102,7 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
                             new CompletableFuture<>());
             sessions.put(connection, session);
             newSessions.add(session);
-            if (automaticReply != null) {
-                connection.sendMessage(automaticReply);
-            }
-        } else {
+        } else if (message.getReport().getEventsCount() > 0) {
             sessions.get(connection).events().addAll(message.getReport().getEventsList());
         }
     }

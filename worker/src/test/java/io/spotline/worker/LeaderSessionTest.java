@@ -11,6 +11,7 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.transport.ControlTimeouts;
 import io.spotline.worker.FakeLeader.Session;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -27,7 +28,7 @@ class LeaderSessionTest extends TestCluster {
         try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
                 FakeLeader follower = new FakeLeader(transport)) {
             NotLeader.Builder hint = NotLeader.newBuilder().setLeaderAddress(leader.getAddress());
-            follower.replyToAll(LeaderMessage.newBuilder().setNotLeader(hint).build());
+            follower.setStandbyReply(LeaderMessage.newBuilder().setNotLeader(hint));
             Worker worker =
                     startWorker(
                             configureWorker(
@@ -41,15 +42,38 @@ class LeaderSessionTest extends TestCluster {
     }
 
     @Test
+    void leavesConnectedLeaderForInvitationWithLaterEpoch() throws Exception {
+        try (FakeLeader follower = new FakeLeader(transport)) {
+            follower.setStandbyReply(
+                    LeaderMessage.newBuilder().setNotLeader(NotLeader.getDefaultInstance()));
+            leader.setStandbyReply(LeaderMessage.newBuilder().setInvitationEpoch(5));
+            startWorker(
+                    configureWorker(leader.getAddress(), follower.getAddress())
+                            .setLeaderTimeout(Duration.ofHours(1))
+                            .buildConfig());
+            Session former = leader.acceptRegistration(5);
+
+            follower.awaitStandby()
+                    .sendMessage(LeaderMessage.newBuilder().setInvitationEpoch(6).build());
+
+            follower.acceptRegistration(6);
+            assertThat(former.isClosed().get()).isTrue();
+        }
+    }
+
+    @Test
     void leavesSilentLeader() throws Exception {
-        startWorker(
-                configureWorker(leader.getAddress())
-                        .setHeartbeatInterval(Duration.ofMillis(10))
-                        .setLeaderTimeout(Duration.ofMillis(300))
-                        .buildConfig());
-        Session unanswered = leader.awaitRegistration();
-        assertThat(leader.awaitRegistration().registration().getPeer())
-                .isEqualTo(unanswered.registration().getPeer());
+        ControlTimeouts timeouts = new ControlTimeouts(Duration.ofHours(1), Duration.ofHours(2));
+        try (FakeLeader silent = new FakeLeader(transport, timeouts)) {
+            startWorker(
+                    configureWorker(silent.getAddress())
+                            .setHeartbeatInterval(Duration.ofMillis(10))
+                            .setLeaderTimeout(Duration.ofMillis(300))
+                            .buildConfig());
+            Session unanswered = silent.awaitRegistration();
+            assertThat(silent.awaitRegistration().registration().getPeer())
+                    .isEqualTo(unanswered.registration().getPeer());
+        }
     }
 
     @Test

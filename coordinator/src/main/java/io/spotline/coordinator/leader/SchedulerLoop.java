@@ -200,6 +200,16 @@ final class SchedulerLoop {
                 });
     }
 
+    /** Ends the scheduler's wait for a worker that is gone, unless it has registered. */
+    void postStandbyLoss(long workerId) {
+        actions.add(
+                () -> {
+                    if (!connectionsByWorkerId.containsKey(workerId)) {
+                        handleEvent(new SchedulerEvent.WorkerLost(workerId));
+                    }
+                });
+    }
+
     /**
      * Applies {@code query} to the scheduler and the current time, after all records that have been
      * committed. Returns {@code fallback} if the loop has stopped.

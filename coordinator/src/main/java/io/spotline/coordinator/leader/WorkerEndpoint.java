@@ -8,23 +8,34 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
+import java.net.SocketTimeoutException;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Binds each worker connection to the current scheduler, or redirects it to the leader. */
+/**
+ * Binds registered workers to the current scheduler, and keeps the others on standby. A new
+ * scheduler invites those, and learns which workers have exited while they were on standby.
+ */
 public final class WorkerEndpoint implements ControlListener<WorkerMessage, LeaderMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerEndpoint.class);
+    private static final int MAX_EXITED_WORKER_COUNT = 10_000;
 
     private record Session(SchedulerLoop loop, long workerId) {}
 
     private final Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier;
     private final Map<ControlConnection<LeaderMessage>, Session> sessions =
             new ConcurrentHashMap<>();
+    private final Map<ControlConnection<LeaderMessage>, Long> standbyWorkerIdsByConnection =
+            new LinkedHashMap<>();
+    private final SequencedSet<Long> exitedWorkerIds = new LinkedHashSet<>();
     private @Nullable SchedulerLoop currentLoop;
 
     public WorkerEndpoint(Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier) {
@@ -36,6 +47,10 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         currentLoop = loop;
         sessions.keySet().forEach(ControlConnection::close);
         sessions.clear();
+        if (loop != null) {
+            exitedWorkerIds.forEach(loop::postStandbyLoss);
+            standbyWorkerIdsByConnection.keySet().forEach(this::answerStandby);
+        }
     }
 
     @Override
@@ -44,14 +59,64 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         if (session == null) {
             if (message.hasRegistration()) {
                 openSession(connection, message.getRegistration());
+            } else if (message.hasStandby()) {
+                addStandby(connection, message.getStandby().getWorkerId());
             }
         } else if (message.getReport().getEventsCount() > 0) {
             session.loop().postReport(connection, session.workerId(), message.getReport());
         }
     }
 
+    private synchronized void addStandby(
+            ControlConnection<LeaderMessage> connection, long workerId) {
+        standbyWorkerIdsByConnection.put(connection, workerId);
+        exitedWorkerIds.remove(workerId);
+        answerStandby(connection);
+    }
+
+    private void answerStandby(ControlConnection<LeaderMessage> connection) {
+        connection.sendMessage(
+                currentLoop == null
+                        ? createRedirect()
+                        : LeaderMessage.newBuilder()
+                                .setInvitationEpoch(currentLoop.getLeaderEpoch())
+                                .build());
+    }
+
+    private LeaderMessage createRedirect() {
+        String hint =
+                leaderAddressSupplier.get().map(CoordinatorAddress::getWorkerEndpoint).orElse("");
+        return LeaderMessage.newBuilder()
+                .setNotLeader(NotLeader.newBuilder().setLeaderAddress(hint))
+                .build();
+    }
+
+    /**
+     * A worker that closes in order is alive. A timeout counts only at the leader, because a
+     * follower can be the one that is cut off.
+     */
+    private synchronized void removeStandby(
+            ControlConnection<LeaderMessage> connection, @Nullable Throwable cause) {
+        Long workerId = standbyWorkerIdsByConnection.remove(connection);
+        if (workerId == null
+                || cause == null
+                || standbyWorkerIdsByConnection.containsValue(workerId)) {
+            return;
+        }
+        if (!(cause instanceof SocketTimeoutException)) {
+            exitedWorkerIds.add(workerId);
+            if (exitedWorkerIds.size() > MAX_EXITED_WORKER_COUNT) {
+                exitedWorkerIds.removeFirst();
+            }
+        }
+        if (currentLoop != null) {
+            currentLoop.postStandbyLoss(workerId);
+        }
+    }
+
     private synchronized void openSession(
             ControlConnection<LeaderMessage> connection, Registration registration) {
+        standbyWorkerIdsByConnection.remove(connection);
         long workerId = registration.getPeer().getWorkerId();
         if (workerId == 0 || registration.getSlotCount() < 1) {
             LOG.warn(
@@ -59,15 +124,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             connection.close();
         } else if (currentLoop == null
                 || registration.getLeaderEpoch() > currentLoop.getLeaderEpoch()) {
-            String hint =
-                    leaderAddressSupplier
-                            .get()
-                            .map(CoordinatorAddress::getWorkerEndpoint)
-                            .orElse("");
-            connection.sendMessage(
-                    LeaderMessage.newBuilder()
-                            .setNotLeader(NotLeader.newBuilder().setLeaderAddress(hint))
-                            .build());
+            connection.sendMessage(createRedirect());
             connection.close();
         } else {
             sessions.put(connection, new Session(currentLoop, workerId));
@@ -78,7 +135,9 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     @Override
     public void onClosed(ControlConnection<LeaderMessage> connection, @Nullable Throwable cause) {
         Session session = sessions.remove(connection);
-        if (session != null) {
+        if (session == null) {
+            removeStandby(connection, cause);
+        } else {
             LOG.debug(
                     "worker {} disconnected: {}",
                     Identifiers.formatId(session.workerId()),

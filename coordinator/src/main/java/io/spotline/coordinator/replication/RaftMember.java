@@ -214,6 +214,10 @@ public final class RaftMember implements AutoCloseable {
                 .findFirst();
     }
 
+    EarlyElection createEarlyElection() {
+        return new EarlyElection(division);
+    }
+
     boolean isVoter() {
         return isVoter(division.getId());
     }

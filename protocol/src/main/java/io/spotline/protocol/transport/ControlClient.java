@@ -17,8 +17,9 @@ public final class ControlClient {
     private ControlClient() {}
 
     /**
-     * Starts to connect to {@code address}. {@code listener} sends the registration in {@code
-     * onConnected}, and learns of a failure to connect in {@code onClosed}.
+     * Looks up {@code address}, which can block, and starts to connect to it. {@code listener}
+     * sends the first message in {@code onConnected}, and learns of a failure to connect in {@code
+     * onClosed}.
      *
      * @throws IOException if no socket can be created, in which case no callback runs
      */
@@ -28,6 +29,8 @@ public final class ControlClient {
             ControlTimeouts timeouts,
             ControlListener<LeaderMessage, WorkerMessage> listener)
             throws IOException {
+        // A slow lookup on the event loop would delay the heartbeats of other connections.
+        InetSocketAddress resolvedAddress = Addresses.resolveAddress(address);
         ChannelFuture registration =
                 transport
                         .createBootstrap()
@@ -55,7 +58,7 @@ public final class ControlClient {
                                 handler.closeWithCause(e);
                                 return;
                             }
-                            channel.connect(Addresses.resolveAddress(address))
+                            channel.connect(resolvedAddress)
                                     .addListener(
                                             result -> {
                                                 if (!result.isSuccess()) {

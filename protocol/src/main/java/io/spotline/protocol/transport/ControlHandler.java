@@ -6,8 +6,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.EOFException;
+import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -33,6 +36,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private boolean isConnected;
     private boolean isClosing;
     private boolean hasSentMessage;
+    private boolean hasReceivedCloseNotify;
     private int silentTickCount;
 
     ControlHandler(
@@ -78,6 +82,8 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
                                     TimeUnit.NANOSECONDS);
             isConnected = true;
             listener.onConnected(this);
+        } else if (event instanceof SslCloseCompletionEvent closure) {
+            hasReceivedCloseNotify |= closure.isSuccess();
         }
     }
 
@@ -110,6 +116,11 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     public void channelUnregistered(ChannelHandlerContext context) {
         if (timer != null) {
             timer.cancel(false);
+        }
+        if (hasReceivedCloseNotify && (!isClosing || closeCause instanceof IOException)) {
+            closeCause = null;
+        } else if (!isClosing) {
+            closeCause = new EOFException("the other end has stopped");
         }
         listener.onClosed(this, closeCause);
     }

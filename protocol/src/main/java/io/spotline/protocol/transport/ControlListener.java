@@ -21,7 +21,8 @@ public interface ControlListener<I, O extends MessageLite> {
      * Called once and last for every connection, also if {@link #onConnected} was never called.
      *
      * @param cause null after an orderly close by either end; a {@link
-     *     java.net.SocketTimeoutException} after the read timeout
+     *     java.net.SocketTimeoutException} after the read timeout; another exception if the other
+     *     end has exited or closed its {@link Transport}
      */
     void onClosed(ControlConnection<O> connection, @Nullable Throwable cause);
 }

@@ -95,6 +95,17 @@ class ControlConnectionTest {
     }
 
     @Test
+    void distinguishesExitFromOrderlyClose() throws Exception {
+        try (Transport workerTransport = new Transport(credentials, "worker", 1)) {
+            ControlClient.connect(workerTransport, server.getAddress(), TIMEOUTS, worker);
+            worker.connection.get().sendMessage(REGISTRATION);
+            assertThat(leader.messages.take()).isEqualTo(REGISTRATION);
+        }
+
+        assertThat(leader.closeCause.get()).containsInstanceOf(IOException.class);
+    }
+
+    @Test
     void closesSilentConnectionAfterReadTimeout() throws Exception {
         ControlTimeouts shortTimeouts =
                 new ControlTimeouts(Duration.ofMillis(10), Duration.ofMillis(50));

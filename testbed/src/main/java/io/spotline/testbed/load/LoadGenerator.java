@@ -34,7 +34,8 @@ public final class LoadGenerator implements AutoCloseable {
         List<String> endpoints =
                 addresses.stream().map(CoordinatorAddress::getWorkerEndpoint).toList();
         for (int workerId = 1; workerId <= workerCount; workerId++) {
-            new ProtocolWorker(workerId, endpoints, transport, taskTime, recorder).connectNext();
+            new ProtocolWorker(workerId, endpoints, transport, taskTime, recorder)
+                    .connectCoordinators();
         }
     }
 

@@ -18,13 +18,12 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.Addresses;
-import io.spotline.protocol.transport.ControlClient;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import io.spotline.protocol.transport.ControlTimeouts;
+import io.spotline.protocol.transport.StandbyConnections;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.testbed.trace.Trace;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,11 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessage> {
     private static final ControlTimeouts TIMEOUTS =
             new ControlTimeouts(Duration.ofMillis(200), Duration.ofSeconds(3));
-    private static final long MAX_RETRY_NANOS = 200_000_000;
-
-    /** As in a real worker. */
-    private static final long ELECTION_DELAY_NANOS = 600_000_000;
-
     private static final long PARTITION_BYTES = 1 << 20;
     private static final double TASK_TIME_SPREAD = 0.3;
 
@@ -58,9 +52,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
     private final Deque<TaskSpec> tasks = new ArrayDeque<>();
     private final WorkerReport.Builder report = WorkerReport.newBuilder();
     private @Nullable ControlConnection<WorkerMessage> connection;
-    private int endpointIndex;
     private boolean isRegistered;
-    private boolean followsHint;
     private long leaderEpoch;
     private long completionNanos;
     private int completionStageIndex = -1;
@@ -79,17 +71,10 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         this.recorder = recorder;
     }
 
-    synchronized void connectNext() {
-        if (transport.getEventLoops().isShuttingDown()) {
-            return;
-        }
-        String endpoint = endpoints.get(endpointIndex);
-        endpointIndex = (endpointIndex + 1) % endpoints.size();
-        try {
-            ControlClient.connect(transport, Addresses.parseAddress(endpoint), TIMEOUTS, this);
-        } catch (IOException _) {
-            scheduleAction(MAX_RETRY_NANOS, this::connectNext);
-        }
+    void connectCoordinators() {
+        StandbyConnections connections =
+                new StandbyConnections(transport, TIMEOUTS, workerId, _ -> this);
+        endpoints.stream().map(Addresses::parseAddress).forEach(connections::addAddress);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // No action is cancelled or has a result.
@@ -101,8 +86,9 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         }
     }
 
-    @Override
-    public synchronized void onConnected(ControlConnection<WorkerMessage> newConnection) {
+    private void sendRegistration(ControlConnection<WorkerMessage> newConnection) {
+        abandonConnection();
+        report.clear();
         connection = newConnection;
         Registration.Builder registration =
                 Registration.newBuilder()
@@ -126,31 +112,35 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
     @Override
     public synchronized void onClosed(
             ControlConnection<WorkerMessage> closedConnection, @Nullable Throwable cause) {
-        connection = null;
-        long delayNanos =
-                ThreadLocalRandom.current().nextLong(MAX_RETRY_NANOS / 2, MAX_RETRY_NANOS);
+        if (closedConnection.equals(connection)) {
+            abandonConnection();
+        }
+    }
+
+    private void abandonConnection() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
         if (isRegistered) {
             isRegistered = false;
             recorder.addRegisteredWorkers(-1);
-            delayNanos =
-                    ELECTION_DELAY_NANOS + ThreadLocalRandom.current().nextLong(MAX_RETRY_NANOS);
         }
-        scheduleAction(followsHint ? 0 : delayNanos, this::connectNext);
     }
 
     @Override
     public synchronized void onMessage(
             ControlConnection<WorkerMessage> sourceConnection, LeaderMessage message) {
-        if (message.hasNotLeader()) {
-            int hintIndex = endpoints.indexOf(message.getNotLeader().getLeaderAddress());
-            followsHint = hintIndex >= 0 && !followsHint;
-            endpointIndex = followsHint ? hintIndex : endpointIndex;
+        long epoch = message.getInvitationEpoch();
+        if (epoch > leaderEpoch || (epoch == leaderEpoch && epoch > 0 && connection == null)) {
+            leaderEpoch = epoch;
+            sendRegistration(sourceConnection);
+        }
+        if (!sourceConnection.equals(connection)) {
             return;
         }
         if (message.getLeaderEpoch() > 0 && !isRegistered) {
-            leaderEpoch = message.getLeaderEpoch();
             isRegistered = true;
-            followsHint = false;
             completionStageIndex = -1;
             recorder.addRegisteredWorkers(1);
         }
