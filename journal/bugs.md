@@ -29,4 +29,5 @@ Each row is a fault that was found after the code was first written, with its ca
 | `coordinator recover` did not reach a group whose leader never became ready (seed 312), or a joining member (possibly seed 100, whose history was not kept). | A member that knew a leader left the search for a newer epoch to it. A joining member never forgets its leader. | A member that applies no new entries polls the group epoch. | `RaftStorageFaultTest.recoversWhenNoQuorum*`, `MemberRepairTest.recoversGroupWhileMemberIsJoining` |
 | Two `follower`s elected no leader (found by `recoversWhenNoQuorumAcceptsTheLeadersLog`). | One had an empty log, and Ratis ignores such a vote. | That member is reported as `joining`. | `MemberRepairTest.reportsInitialMemberWithEmptyLogAsJoining` |
 | A coordinator that was killed after a full disk exited at every start (found by review). | The failed write had emptied `raft-meta`, and storage that could not be opened was repaired only within one process. | It is repaired at the first start too. | `RaftStorageFaultTest.replacesMemberWithEmptyVoteFile` |
+| Checkpoint objects of no job stayed in the store (seed 100 at the first self-repair build). | A job ran before its submission was in the decision log. A recovery dropped it, so no leader knew what to delete. | The scheduler receives a submission only once it is logged. | `ApiTest.startsNoJobBeforeItsSubmissionIsLogged` |
 | A failed write of a snapshot or the identity file replaced the old file (found by review). | Ratis's atomic stream renames on close. | The write is aborted. | `DurableFilesTest.keepsOldFileWhenWriteFails` |

@@ -252,6 +252,23 @@ class ApiTest {
         assertThat(group.listJobIds()).hasSize(2);
     }
 
+    /** No leader could delete the uploads of a job that a recovery has dropped. */
+    @Test
+    void startsNoJobBeforeItsSubmissionIsLogged() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            group.store.refusesConditionalWrites = true;
+
+            assertError(group.postJob(request), "store_unreachable", "decision log");
+
+            assertThat(worker.messages).allMatch(message -> message.getTasksCount() == 0);
+            group.store.refusesConditionalWrites = false;
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(group.submitJob(request)).getState())
+                    .isEqualTo("completed");
+        }
+    }
+
     @Test
     void refusesBadSubmissions() throws Exception {
         SubmitRequest valid = group.createRequest("output").build();

@@ -11,14 +11,15 @@ import java.util.function.Consumer;
 
 /**
  * Selects the committed records for one scheduler, in log order. A {@code checkpoint_saved} record
- * is held until it is in the decision log. Of a job that ended before the tenure, only the final
- * report is delivered.
+ * is held until it is in the decision log. So is a submission, because no leader could delete the
+ * uploads of a job that a recovery has dropped. Of a job that ended before the tenure, only the
+ * final report is delivered.
  */
 final class RecordFeed {
     private final DecisionWriter decisions;
     private final Consumer<MetadataRecord> receiver;
     private final Set<Long> unfinishedJobIds = new HashSet<>();
-    private final Queue<StateRecord> heldCheckpoints = new ArrayDeque<>();
+    private final Queue<StateRecord> heldRecords = new ArrayDeque<>();
     private long deliveredSequence;
     private long resolvedSequence;
 
@@ -29,6 +30,8 @@ final class RecordFeed {
 
     /** Skips records that were passed before, and releases held ones that have been logged. */
     void deliverRecords(List<StateRecord> records) {
+        // A cancellation in records must not overtake its submission.
+        releaseLoggedRecords();
         for (StateRecord committed : records) {
             if (committed.getSequence() <= deliveredSequence
                     || committed.getAnnotationCase()
@@ -43,17 +46,22 @@ final class RecordFeed {
                     || (committed.getRecord().hasFleetChanged() && !unfinishedJobIds.isEmpty())) {
                 decisions.requestDeferredFlush(deliveredSequence);
             }
-            if (committed.getRecord().hasCheckpointSaved()
+            if ((committed.getRecord().hasCheckpointSaved()
+                            || committed.getRecord().hasJobSubmitted())
                     && deliveredSequence > decisions.getLoggedSequence()) {
-                heldCheckpoints.add(committed);
+                heldRecords.add(committed);
                 decisions.requestFlush();
             } else {
                 deliverRecord(committed.getRecord());
             }
         }
-        while (!heldCheckpoints.isEmpty()
-                && heldCheckpoints.element().getSequence() <= decisions.getLoggedSequence()) {
-            deliverRecord(heldCheckpoints.remove().getRecord());
+        releaseLoggedRecords();
+    }
+
+    void releaseLoggedRecords() {
+        while (!heldRecords.isEmpty()
+                && heldRecords.element().getSequence() <= decisions.getLoggedSequence()) {
+            deliverRecord(heldRecords.remove().getRecord());
         }
     }
 

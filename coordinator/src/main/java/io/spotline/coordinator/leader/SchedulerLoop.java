@@ -223,6 +223,8 @@ final class SchedulerLoop {
             if (isStopped) {
                 return fallback;
             }
+            // The caller may have seen a submission logged before the writer has posted that.
+            actions.add(feed::releaseLoggedRecords);
             actions.add(() -> result.complete(query.apply(scheduler, clock.getNowMicros())));
             return Futures.awaitResult(result);
         } finally {
