@@ -2,6 +2,7 @@
 """Measure Spotline's overhead and bill per trace and policy, against its failure-free baseline."""
 
 import itertools
+import json
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -23,7 +24,7 @@ from inputs import (
     prepare_nightly_input,
     prepare_trace,
 )
-from spotline_runs import measure_failure_free_runs, run_spotline_nightly
+from spotline_runs import measure_failure_free_runs, run_command, run_spotline_nightly
 
 DEADLINE_SECONDS = 14_400
 # Three on-demand coordinators serve 800 workers; a smaller fleet pays the same share.
@@ -47,10 +48,8 @@ class Experiment:
         self.fleet = benchmark.fleets[0]
         self.history_directory = history_directory
         self.input_directory = prepare_nightly_input(benchmark)
-        self.t0_seconds: float = (
-            benchmark.options.t0
-            or self.measure_fastest_run(Conditions(), "t0").wall_seconds
-        )
+        self.uncapped_run = self.measure_fastest_run(Conditions(), "t0")
+        self.t0_seconds = self.uncapped_run.wall_seconds
         self.limits = scale_conditions(
             self.t0_seconds, measure_uncompressed_bytes(self.input_directory)
         )
@@ -67,6 +66,24 @@ class Experiment:
         return run_spotline_nightly(
             self.benchmark, self.fleet, self.input_directory, conditions, *options
         )
+
+    def predict_wall_seconds(self, run: Run, trace: Path, *options: str) -> float:
+        """Simulate the night of run, from the profile of the failure-free run."""
+        log_directory = run.details["report"].parent
+        report_path = log_directory / "simulated-report.json"
+        run_command(
+            log_directory,
+            "simulate",
+            f"--job-report={self.uncapped_run.details['report']}",
+            f"--workers={self.fleet.worker_count}",
+            f"--cores={self.fleet.core_count}",
+            f"--trace={trace}",
+            f"--time-scale={self.limits.time_scale}",
+            f"--store-bandwidth={self.limits.store_megabytes_per_second}",
+            f"--report={report_path}",
+            *options,
+        )
+        return float(json.loads(report_path.read_text())["wall_seconds"])
 
     def prepare_history(self, profile: str) -> Path:
         """Return the statistics of earlier nights of the profile, run with other seeds."""
@@ -94,6 +111,9 @@ class Experiment:
             profile = "calm" if case.history == "calm" else case.trace
             options.append(f"--history={self.prepare_history(profile)}")
         run = self.run_night(case.trace, seed, *options)
+        run.details["predicted_seconds"] = self.predict_wall_seconds(
+            run, prepare_trace(self.benchmark, case.trace, seed), *options
+        )
         return self.benchmark.record_run(
             run,
             self.input_directory,
@@ -123,6 +143,7 @@ class Experiment:
         return {
             **vars(case),
             "seconds": list_seconds(runs),
+            "predicted_seconds": [run.details["predicted_seconds"] for run in runs],
             "meets_deadline": all(
                 run.is_completed() and run.wall_seconds <= self.deadline_seconds
                 for run in runs
@@ -157,9 +178,6 @@ def main() -> int:
     )
     parser.add_argument(
         "--history-nights", type=parse_positive_count, default=1, help="per profile"
-    )
-    parser.add_argument(
-        "--t0", type=float, metavar="SECONDS", help="instead of measuring it"
     )
     benchmark = Benchmark(parser)
     options = benchmark.options

@@ -32,7 +32,9 @@ final class CheckpointTransfers {
      * While uploads are this small and quick, request latency limits throughput, so more of them
      * run.
      */
-    private static final long MIN_UPLOAD_BYTES = 8L << 20;
+    private static final long MIN_UPLOAD_BYTES = 32L << 20;
+
+    private static final long MIN_YIELDING_UPLOAD_BYTES = 8L << 20;
 
     private static final long MAX_LATENCY_MICROS = 250_000;
 
@@ -300,11 +302,12 @@ final class CheckpointTransfers {
         bandwidth.observeInterval(
                 elapsedSeconds,
                 !mustYield && uploadsById.size() >= MIN_UPLOAD_COUNT,
-                uploadingBytes >= MIN_UPLOAD_BYTES / 2 || !isLatencyBound());
+                uploadingBytes >= MIN_YIELDING_UPLOAD_BYTES || !isLatencyBound(mustYield));
     }
 
-    private boolean isLatencyBound() {
-        return uploadingBytes < MIN_UPLOAD_BYTES && lastUploadMicros < MAX_LATENCY_MICROS;
+    private boolean isLatencyBound(boolean mustYield) {
+        return uploadingBytes < (mustYield ? MIN_YIELDING_UPLOAD_BYTES : MIN_UPLOAD_BYTES)
+                && lastUploadMicros < MAX_LATENCY_MICROS;
     }
 
     private void startRestores(JobRun job) {
@@ -340,7 +343,7 @@ final class CheckpointTransfers {
                                 fleet.getWorkerCount() / 6, MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
         for (Partition partition : unsavedPartitions) {
             if (uploadsById.size()
-                    >= (!mustYield && isLatencyBound() ? MAX_UPLOAD_COUNT : maxUploadCount)) {
+                    >= (isLatencyBound(mustYield) ? MAX_UPLOAD_COUNT : maxUploadCount)) {
                 return;
             }
             if (!partition.isUploading

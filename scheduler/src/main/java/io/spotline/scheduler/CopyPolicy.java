@@ -22,6 +22,12 @@ final class CopyPolicy {
      */
     private static final double REPAIR_GAIN_FACTOR = 4;
 
+    /**
+     * A rebuild waits for the slowest stage in use, so a delay below that of another stage counts
+     * only in part. With a weight of 1, two such stages would each wait for the other to be copied.
+     */
+    private static final double BYPASS_WEIGHT = 0.7;
+
     /** A choice changes only for a gain of this share, which stops it from oscillating. */
     private static final double MIN_GAIN_SHARE = 0.15;
 
@@ -69,12 +75,13 @@ final class CopyPolicy {
                                         * diskBudgetBytes
                                         / (1 + stage.estimateStoredBytes()));
         maxCopyCount = Math.min(maxCopyCount, stage.risk.copyCountLimit);
+        double bypassSeconds = findBypassDelaySeconds(stage);
         int currentCount = stage.risk.chosenCopyCount;
         int bestCount = 1;
-        double unprotectedSeconds = estimateCostSeconds(stage, model, 1);
+        double unprotectedSeconds = estimateCostSeconds(stage, model, bypassSeconds, 1);
         double bestSeconds = unprotectedSeconds;
         for (int copyCount = 2; copyCount <= maxCopyCount; copyCount++) {
-            double costSeconds = estimateCostSeconds(stage, model, copyCount);
+            double costSeconds = estimateCostSeconds(stage, model, bypassSeconds, copyCount);
             if (costSeconds < bestSeconds) {
                 bestCount = copyCount;
                 bestSeconds = costSeconds;
@@ -85,7 +92,8 @@ final class CopyPolicy {
                 || (bestCount != currentCount
                         && bestSeconds
                                 < (1 - MIN_GAIN_SHARE)
-                                        * estimateCostSeconds(stage, model, currentCount))) {
+                                        * estimateCostSeconds(
+                                                stage, model, bypassSeconds, currentCount))) {
             stage.risk.chosenCopyCount = bestCount;
             stage.job.addDecision(
                     model.describeDecision(stage, "copies")
@@ -113,7 +121,8 @@ final class CopyPolicy {
      * survives also shields its consumers from the chain behind it. As in Young's interval, that
      * benefit lasts about half as long as the chain took to build.
      */
-    private static double estimateCostSeconds(StageRun stage, CostModel model, int copyCount) {
+    private static double estimateCostSeconds(
+            StageRun stage, CostModel model, double bypassSeconds, int copyCount) {
         RevocationRates rates = model.rates();
         boolean isSaved = stage.checkpointState == CheckpointState.SAVED;
         double frontierSeconds = model.estimateFrontierSeconds(stage);
@@ -136,16 +145,34 @@ final class CopyPolicy {
                         - finishedShare
                                 * Math.clamp(stage.risk.chosenCopyCount - 1, 0, copyCount - 1);
         double repairedCopyCount =
-                (copyCount > 1 ? copyCount : 0)
-                        * (rates.unannouncedRate() + rates.announcedRate())
-                        * burstSeconds;
+                (copyCount > 1 ? copyCount : 0) * rates.computeTotalLossRate() * burstSeconds;
+        double burstDelaySeconds = model.estimateBurstDelaySeconds(stage, copyCount, isSaved);
+        burstDelaySeconds += BYPASS_WEIGHT * Math.max(0, bypassSeconds - burstDelaySeconds);
         return (newCopyCount + repairedCopyCount) * model.estimateCopySeconds(stage)
-                + rates.burstRate()
-                        * burstSeconds
-                        * model.estimateBurstDelaySeconds(stage, copyCount, isSaved)
+                + rates.burstRate() * burstSeconds * burstDelaySeconds
                 + model.computeHoleRate(stage, copyCount)
                         * lossSeconds
                         * model.estimateLossDelaySeconds(stage, isSaved);
+    }
+
+    /**
+     * Returns the largest burst delay of the other stages that later stages read around this one.
+     */
+    private static double findBypassDelaySeconds(StageRun stage) {
+        return stage.job.frontierStages.stream()
+                .filter(
+                        other ->
+                                other != stage
+                                        && other.isCompleted
+                                        && other.consumers.stream()
+                                                .anyMatch(
+                                                        consumer ->
+                                                                !consumer.isCompleted
+                                                                        && consumer.depth
+                                                                                < stage.depth))
+                .mapToDouble(other -> other.risk.burstDelaySeconds)
+                .max()
+                .orElse(0);
     }
 
     /**
@@ -183,14 +210,12 @@ final class CopyPolicy {
                                                 stage, (copyCount + 1) / 2, isSaved)
                                         - model.estimateBurstDelaySeconds(
                                                 stage, copyCount, isSaved));
-        double lossRate =
-                rates.unannouncedRate()
-                        + rates.announcedRate()
-                        + rates.burstRate() * rates.burstShare();
         replicator.setCopyCount(
                 stage,
                 REPAIR_GAIN_FACTOR * gainRate
-                                > lossRate * copyCount * model.estimateCopySeconds(stage)
+                                > rates.computeTotalLossRate()
+                                        * copyCount
+                                        * model.estimateCopySeconds(stage)
                         ? copyCount
                         : 0);
     }

@@ -43,6 +43,15 @@ record CostModel(
 
     /** Returns the time during which first runs of tasks will depend on the stage. */
     double estimateFrontierSeconds(StageRun stage) {
+        if (stage.consumers.stream().allMatch(consumer -> consumer.resultCount > 0)) {
+            return LEVEL_OVERHEAD_SECONDS
+                    + stage.consumers.stream()
+                            .mapToDouble(
+                                    consumer ->
+                                            (1 - consumer.getFinishedShare())
+                                                    * estimateWorkSeconds(consumer))
+                            .sum();
+        }
         if (stageEndSeconds.length > 0) {
             double endSeconds =
                     stage.consumers.stream()

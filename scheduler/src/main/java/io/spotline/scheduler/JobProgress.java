@@ -72,7 +72,7 @@ final class JobProgress {
         }
         if (!job.isEnding
                 && job.stallReason.isEmpty()
-                && job.completedStageCount == job.stages.size()) {
+                && job.completionMicros.size() == job.stages.size()) {
             job.isEnding = true;
             outbox.proposeRecord(
                     job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
@@ -156,7 +156,7 @@ final class JobProgress {
                 job.frontierStages.remove(input);
             }
         }
-        job.completedStageCount++;
+        job.completionMicros.add(timeMicros);
         job.advancedStages.addAll(stage.consumers);
         Lineage.updateRetention(stage);
     }

@@ -64,11 +64,13 @@ final class JobRun {
     /** A worker that has loaded the job's jar. */
     @Nullable WorkerState jarHolder;
 
+    /** The times at which stages completed, in order. */
+    final List<Long> completionMicros = new ArrayList<>();
+
     int maxDepth;
     int savedCheckpointCount;
     long savedCheckpointBytes;
     int repairCount;
-    int completedStageCount;
     long usefulMicros;
     double nextForecastSeconds;
 

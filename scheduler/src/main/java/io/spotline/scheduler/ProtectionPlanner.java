@@ -10,6 +10,7 @@ final class ProtectionPlanner {
     /** Older stages keep their last figures, so one evaluation is independent of lineage depth. */
     private static final int MAX_EVALUATED_STAGES = 64;
 
+    private static final int RECENT_STAGE_COUNT = 8;
     private static final int EVALUATIONS_PER_JOB = 1000;
 
     /**
@@ -114,13 +115,28 @@ final class ProtectionPlanner {
         if (stageEndSeconds.length > 0) {
             return elapsedSeconds + Arrays.stream(stageEndSeconds).max().orElseThrow();
         }
-        double doneStageCount = job.completedStageCount;
+        double doneStageCount = job.completionMicros.size();
         for (StageRun stage : job.runningStages) {
             doneStageCount +=
                     stage.isCompleted ? 0 : (double) stage.resultCount / stage.partitions.size();
         }
         double extrapolatedSeconds =
                 elapsedSeconds * job.stages.size() / Math.max(0.01, doneStageCount);
+        if (job.completionMicros.size() > RECENT_STAGE_COUNT) {
+            // Stages tend to shrink as a job reduces its data.
+            long recentMicros =
+                    outbox.getNowMicros()
+                            - job.completionMicros.get(
+                                    job.completionMicros.size() - 1 - RECENT_STAGE_COUNT);
+            extrapolatedSeconds =
+                    Math.min(
+                            extrapolatedSeconds,
+                            elapsedSeconds
+                                    + (job.stages.size() - doneStageCount)
+                                            * recentMicros
+                                            / 1e6
+                                            / RECENT_STAGE_COUNT);
+        }
         double earlierSeconds = estimator.getMeanJobSeconds();
         if (elapsedSeconds < 1.5 * earlierSeconds) {
             // Stages differ widely in length, so earlier jobs are the better guide while this one

@@ -9,4 +9,9 @@ package io.spotline.scheduler;
  * @param burstShare the share of the fleet that a burst takes
  */
 record RevocationRates(
-        double unannouncedRate, double announcedRate, double burstRate, double burstShare) {}
+        double unannouncedRate, double announcedRate, double burstRate, double burstShare) {
+    /** Returns the losses per worker and second, those in bursts included. */
+    double computeTotalLossRate() {
+        return unannouncedRate + announcedRate + burstRate * burstShare;
+    }
+}

@@ -62,6 +62,6 @@ final class StallDetector {
                 return "";
             }
         }
-        return job.completedStageCount == job.stages.size() ? "" : reason;
+        return job.completionMicros.size() == job.stages.size() ? "" : reason;
     }
 }

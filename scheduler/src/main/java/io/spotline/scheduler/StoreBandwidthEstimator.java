@@ -10,6 +10,9 @@ final class StoreBandwidthEstimator {
      */
     private static final int SAMPLE_UPLOAD_COUNT = 64;
 
+    /** Without an estimate, a checkpoint that is too large for the store wastes all it uploads. */
+    private static final int FIRST_SAMPLE_UPLOAD_COUNT = 16;
+
     private double bytesPerSecond;
     private boolean isMeasuring;
     private double sampleSeconds;
@@ -29,7 +32,9 @@ final class StoreBandwidthEstimator {
     void observeInterval(double elapsedSeconds, boolean isUncontended, boolean hasLargeUploads) {
         sampleSeconds += isMeasuring ? elapsedSeconds : 0;
         isMeasuring = isUncontended && hasLargeUploads;
-        if (sampleUploadCount >= SAMPLE_UPLOAD_COUNT && sampleSeconds > 0) {
+        if (sampleUploadCount
+                        >= (bytesPerSecond == 0 ? FIRST_SAMPLE_UPLOAD_COUNT : SAMPLE_UPLOAD_COUNT)
+                && sampleSeconds > 0) {
             double sample = sampleBytes / sampleSeconds;
             bytesPerSecond = bytesPerSecond == 0 ? sample : 0.7 * bytesPerSecond + 0.3 * sample;
             sampleSeconds = 0;

@@ -28,6 +28,32 @@ class ClusterSchedulerTest {
     }
 
     @Test
+    void duplicatesTheTaskOfAWorkerThatHasJustStarted() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 3, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.advanceTime(1000);
+        cluster.addWorker(2, 1);
+        int partitionIndex = cluster.leases.getLast().task().getKey().getPartitionIndex();
+
+        cluster.finishTask(1);
+        cluster.finishTask(1);
+        cluster.advanceTime(1000);
+
+        assertThat(cluster.leases)
+                .allMatch(lease -> lease.task().getKey().getPartitionIndex() == partitionIndex)
+                .extracting(ScriptedCluster.Lease::workerId)
+                .containsExactly(2L, 1L);
+    }
+
+    @Test
+    void billsAWorkerFromTheStartOfItsProcess() {
+        cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.advanceTime(5_000_000);
+        cluster.addWorker(1, 1, 2_000_000);
+        assertThat(cluster.createReport().getBilledWorkerSeconds()).isBetween(2.0, 2.01);
+    }
+
+    @Test
     void rebuildsOnlyTheLostPartitionsThatAreStillNeeded() {
         cluster.addWorker(1, 2);
         cluster.addWorker(2, 2);

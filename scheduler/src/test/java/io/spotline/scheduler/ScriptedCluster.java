@@ -76,10 +76,15 @@ final class ScriptedCluster {
     }
 
     void addWorker(long workerId, int slotCount) {
+        addWorker(workerId, slotCount, 0);
+    }
+
+    void addWorker(long workerId, int slotCount, long launchMicros) {
         Registration.Builder registration =
                 Registration.newBuilder()
                         .setPeer(Peer.newBuilder().setWorkerId(workerId))
                         .setSlotCount(slotCount)
+                        .setLaunchMicros(launchMicros)
                         .setLeaderEpoch(leaderEpoch - 1)
                         .setPool("pool-" + workerId % 2);
         deliverEvent(new SchedulerEvent.WorkerRegistered(registration.build()));

@@ -112,8 +112,9 @@ final class ScenarioOptions {
     @Option(
             names = "--detection-delay",
             paramLabel = "DURATION",
-            description = "The time to detect a worker's loss. Default: 5s.")
-    private Duration detectionDelay = toDuration(CONTROL.detectionSeconds());
+            description =
+                    "The time to detect a worker's loss. Default: 5s, divided by the time scale.")
+    private @Nullable Duration detectionDelay;
 
     @Option(
             names = "--election-delay",
@@ -131,15 +132,15 @@ final class ScenarioOptions {
             names = "--startup-delay",
             paramLabel = "DURATION",
             description =
-                    "The time from a replacement worker's start to its registration. Default: 0s.")
-    private Duration startupDelay = Duration.ZERO;
+                    "The time from a replacement worker's start to its registration. Default: 1s.")
+    private Duration startupDelay = toDuration(FLEET.startupSeconds());
 
     @Option(
             names = "--warmup",
             paramLabel = "DURATION",
             description =
-                    "The time that each slot of a replacement worker loses to JIT compilation. Default: 0s.")
-    private Duration warmup = Duration.ZERO;
+                    "The time that each slot of a replacement worker loses to JIT compilation. Default: 3s.")
+    private Duration warmup = toDuration(FLEET.warmupSeconds());
 
     @Option(
             names = "--burst-jitter-s",
@@ -208,7 +209,9 @@ final class ScenarioOptions {
                                 MIN_QUANTUM_SECONDS,
                                 CONTROL.quantumSeconds() / Math.max(1, timeScale)),
                         CONTROL.messageSeconds(),
-                        toSeconds(detectionDelay),
+                        detectionDelay == null
+                                ? CONTROL.detectionSeconds() / timeScale
+                                : toSeconds(detectionDelay),
                         toSeconds(commitDelay),
                         CONTROL.decisionLogSeconds() / timeScale,
                         toSeconds(electionDelay),

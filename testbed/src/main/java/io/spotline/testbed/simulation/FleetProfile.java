@@ -21,9 +21,12 @@ public record FleetProfile(
         double startupSeconds,
         double warmupSeconds,
         AutoscalingConfig autoscaling) {
-    /** One copy of a 4 TB stage costs 1.5% of the stage's 25,600 tasks of 26 s. */
+    /**
+     * One copy of a 4 TB stage costs 1.5% of the stage's 25,600 tasks of 26 s. The start and
+     * warm-up times are those of real one-core workers.
+     */
     public static final FleetProfile FULL_SIZE =
-            new FleetProfile(800, 8, 600e9, 1.25e9, 0.5e9, 0.015 * 25_600 * 26 / 4e12, 0, 0);
+            new FleetProfile(800, 8, 600e9, 1.25e9, 0.5e9, 0.015 * 25_600 * 26 / 4e12, 1, 3);
 
     /** Creates a fleet of fixed size. */
     public FleetProfile(

@@ -101,6 +101,32 @@ class SimulationTest {
         assertThat(result.report().getRevocationCount()).isEqualTo(1);
     }
 
+    private static SimulationResult runOnFleet(FleetProfile fleet, TraceEvent... events) {
+        return runJob(
+                Scenario.createBaseline(
+                                createChain(8, 1e9, StoreProfile.SPLIT).job(),
+                                fleet,
+                                StoreProfile.SPLIT,
+                                ControlProfile.FULL_SIZE,
+                                3600)
+                        .withNight(PolicyKind.ADAPTIVE, new Trace(List.of(events)), NO_HISTORY, 1));
+    }
+
+    @Test
+    void makesFewerCopiesAfterMeasuringThatTheyAreCostly() {
+        SimulationResult cheap =
+                runOnFleet(new FleetProfile(8, 2, 100e9, 1.25e9, 0.5e9, 2e-9, 0, 0));
+        SimulationResult costly =
+                runOnFleet(new FleetProfile(8, 2, 100e9, 1.25e9, 0.5e9, 400e-9, 0, 0));
+        assertThat(costly.measurements().copiedBytes())
+                .isPositive()
+                .isLessThan(cheap.measurements().copiedBytes() / 2);
+        assertThat(costly.report().getDecisionsList())
+                .anyMatch(
+                        decision ->
+                                decision.getInputsOrDefault("copy_cpu_seconds_per_gb", 0) > 100);
+    }
+
     @Test
     void lossRerunsEarlierStagesOnlyWithoutCopies() {
         TraceEvent revocation = new TraceEvent(48, Kind.REVOKE, 0, 0);
