@@ -36,16 +36,22 @@ final class Speculator {
         if (nowMicros < nextScanMicros || idleWorker == null) {
             return;
         }
-        long intervalMicros = MAX_SCAN_INTERVAL_MICROS;
+        long intervalMicros =
+                jobs.stream().allMatch(job -> job.runningStages.isEmpty())
+                        ? 0
+                        : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
             for (StageRun stage : job.runningStages) {
                 double meanMicros = stage.getMeanTaskMicros();
-                if (stage.resultCount > 0) {
-                    intervalMicros =
-                            Math.min(intervalMicros, (long) (meanMicros / SCANS_PER_TASK_TIME));
-                }
+                // Before the first result, the stage's age is a lower bound of its task time.
+                double taskMicros =
+                        stage.resultCount > 0
+                                ? meanMicros
+                                : (double) (nowMicros - stage.startMicros);
+                intervalMicros =
+                        Math.min(intervalMicros, (long) (taskMicros / SCANS_PER_TASK_TIME));
                 if (stage.isWideInputMissing()) {
                     continue;
                 }
