@@ -165,6 +165,7 @@ final class LoadTestCommand implements Callable<Integer> {
     private static void printSummary(LoadRecorder.Summary summary) {
         System.out.printf("completion_count %d%n", summary.completionCount());
         System.out.printf("transfer_count %d%n", summary.transferCount());
+        System.out.printf("duplicate_count %d%n", summary.duplicateCount());
         System.out.printf("rerun_count %d%n", summary.rerunCount());
         System.out.printf("slot_idle_p99_ms %.1f%n", summary.idleP99Millis());
         System.out.printf("lease_delay_p99_ms %.1f%n", summary.leaseP99Millis());

@@ -11,6 +11,7 @@ import java.util.OptionalDouble;
 /** What the workers of a {@link LoadGenerator} observe of the leader. Thread-safe. */
 public final class LoadRecorder {
     private final Map<Integer, BitSet> finishedIndexesByStage = new HashMap<>();
+    private final Map<Integer, BitSet> inheritedIndexesByStage = new HashMap<>();
     private final List<Long> idleNanos = new ArrayList<>();
     private final List<Long> leaseNanos = new ArrayList<>();
     private final List<Long> barrierNanos = new ArrayList<>();
@@ -18,6 +19,7 @@ public final class LoadRecorder {
     private int stageIndex;
     private long completionCount;
     private long transferCount;
+    private long duplicateCount;
     private long rerunCount;
     private long lastCompletionNanos;
     private long leaderEpoch;
@@ -29,7 +31,9 @@ public final class LoadRecorder {
      * The figures so far.
      *
      * @param stageIndex the highest stage of which a task was leased
-     * @param rerunCount leases of tasks that had already succeeded
+     * @param duplicateCount leases of tasks that had already succeeded, which includes speculative
+     *     leases that cross a completion
+     * @param rerunCount those of tasks that had succeeded before a new leader's first lease
      * @param idleP99Millis from a free slot to the start of its next task of the same stage
      * @param leaseP99Millis from a completion to the worker's next lease of the same stage; a
      *     queued task hides this delay from the slot
@@ -40,6 +44,7 @@ public final class LoadRecorder {
             int stageIndex,
             long completionCount,
             long transferCount,
+            long duplicateCount,
             long rerunCount,
             double idleP99Millis,
             double leaseP99Millis,
@@ -55,13 +60,20 @@ public final class LoadRecorder {
         leaderEpoch = Math.max(leaderEpoch, epoch);
         if (killedEpoch != 0 && epoch > killedEpoch && resumptionSeconds.isEmpty()) {
             resumptionSeconds = OptionalDouble.of((nowNanos - killNanos) / 1e9);
+            finishedIndexesByStage.forEach(
+                    (index, indexes) ->
+                            inheritedIndexesByStage.put(index, (BitSet) indexes.clone()));
         }
         if (key.getStageIndex() > stageIndex) {
             stageIndex = key.getStageIndex();
             barrierNanos.add(nowNanos - lastCompletionNanos);
         }
         if (getFinishedIndexes(key).get(key.getPartitionIndex())) {
-            rerunCount++;
+            duplicateCount++;
+            BitSet inheritedIndexes = inheritedIndexesByStage.get(key.getStageIndex());
+            if (inheritedIndexes != null && inheritedIndexes.get(key.getPartitionIndex())) {
+                rerunCount++;
+            }
         }
     }
 
@@ -110,6 +122,7 @@ public final class LoadRecorder {
                 stageIndex,
                 completionCount,
                 transferCount,
+                duplicateCount,
                 rerunCount,
                 computePercentileMillis(idleNanos, 0.99),
                 computePercentileMillis(leaseNanos, 0.99),
