@@ -141,7 +141,10 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
         message.getStartedJobsList()
                 .forEach(job -> jobsById.put(job.getDefinition().getJobId(), job));
         tasks.addAll(message.getTasksList());
-        messages.add(message);
+        // Like a real worker, it ignores heartbeats.
+        if (message.getSerializedSize() > 0) {
+            messages.add(message);
+        }
     }
 
     @Override

@@ -127,6 +127,9 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             connection.sendMessage(createRedirect());
             connection.close();
         } else {
+            // This starts the heartbeats. A worker that timed out while its registration waits for
+            // the scheduler would register again, and so lengthen that queue for all others.
+            connection.sendMessage(LeaderMessage.getDefaultInstance());
             sessions.put(connection, new Session(currentLoop, workerId));
             currentLoop.postRegistration(connection, registration);
         }
