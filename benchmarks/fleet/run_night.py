@@ -9,11 +9,13 @@ import argparse
 import hashlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 import zlib
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +23,8 @@ BUCKET = "spotline"
 INPUT_BUCKET = "input"
 PACKAGE = "io.spotline.examples.nightly"
 INPUT_BYTES_PER_PAIR = 720
-START_DELAY_SECONDS = 4
+NIGHT_SECONDS = 9000
+START_DELAY_SECONDS = 3
 JOIN_TIMEOUT_SECONDS = 120
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 
@@ -64,6 +67,11 @@ def parse_options() -> argparse.Namespace:
     add("--policy", default="adaptive")
     add("--trace", type=Path, help="default: no faults")
     add("--time-scale", type=float, help="S; also sets the store's caps and latency")
+    add(
+        "--time-scale-from",
+        metavar="NAME",
+        help="sets S to 9,000 s divided by the wall time of that earlier run",
+    )
     add("--timeout", type=int, default=300, help="the job's time limit in seconds")
     add(
         "--chaos-option",
@@ -84,7 +92,21 @@ def read_counters() -> dict[str, float]:
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         interface, received_bytes = line.replace(":", " ").split()[:2]
         counters[f"{interface}_received_bytes"] = int(received_bytes)
-    return counters
+    return counters | read_thread_seconds()
+
+
+def read_thread_seconds() -> dict[str, float]:
+    """Returns the CPU seconds of this machine's live threads, by name without its number."""
+    seconds_by_name: dict[str, float] = defaultdict(float)
+    for stat_file in Path("/proc").glob("[0-9]*/task/*/stat"):
+        try:
+            name, _, fields = stat_file.read_text().partition("(")[2].rpartition(")")
+        except OSError:
+            continue
+        ticks = sum(map(int, fields.split()[11:13]))
+        key = "thread:" + re.sub(r"[-#/:\d]+$", "", name)
+        seconds_by_name[key] += ticks / os.sysconf("SC_CLK_TCK")
+    return seconds_by_name
 
 
 class Machine:
@@ -121,6 +143,9 @@ class Machine:
             AWS_REGION="us-east-1",
             AWS_EC2_METADATA_DISABLED="true",
         )
+        if options.time_scale_from:
+            wall_seconds = self.wait_for_time("wall", 0.5, 15, options.time_scale_from)
+            options.time_scale = NIGHT_SECONDS / wall_seconds
 
     def request_object(
         self, endpoint: str, key: str, content: str | None = None
@@ -140,19 +165,20 @@ class Machine:
         )
         return result.stdout if result.returncode == 0 else None
 
-    def publish_time(self, event: str, epoch_seconds: float) -> None:
+    def publish_time(self, event: str, seconds: float) -> None:
         for endpoint in self.endpoints:
             key = f"{self.options.name}/{event}"
-            if self.request_object(endpoint, key, str(epoch_seconds)) is None:
+            if self.request_object(endpoint, key, str(seconds)) is None:
                 print(f"cannot write {key} to {endpoint}", file=sys.stderr)
 
     def wait_for_time(
-        self, event: str, interval_seconds: float, timeout_seconds: float
+        self, event: str, interval_seconds: float, timeout_seconds: float, run_name: str = ""
     ) -> float:
         endpoint = self.endpoints[self.options.index % len(self.endpoints)]
+        key = f"{run_name or self.options.name}/{event}"
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
-            if content := self.request_object(endpoint, f"{self.options.name}/{event}"):
+            if content := self.request_object(endpoint, key):
                 return float(content)
             time.sleep(interval_seconds)
         raise TimeoutError(f"no {event} time within timeout_seconds={timeout_seconds}")
@@ -171,10 +197,16 @@ class Machine:
         self.wait_for_time("end", 3, self.options.timeout + 60)
         self.write_result(
             {
-                name: value - start_counters.get(name, 0)
+                name: round(value - start_counters.get(name, 0), 2)
                 for name, value in read_counters().items()
+                if value > start_counters.get(name, 0)
             }
         )
+
+    def compute_store_cap(self) -> float:
+        """Returns the MB/s of all shards for checkpoints and output, or 0 for no cap."""
+        data_scale = self.options.pairs * INPUT_BYTES_PER_PAIR / 30e12
+        return float(2000 * data_scale * (self.options.time_scale or 0))
 
     def run_store(self) -> None:
         """Replaces this machine's shard with one that has the run's caps, and leaves it running."""
@@ -191,10 +223,7 @@ class Machine:
         command += [f"--port={options.base_port + options.index}"]
         command += [f"--bucket={BUCKET}", f"--bucket={INPUT_BUCKET}"]
         if options.time_scale:
-            data_scale = options.pairs * INPUT_BYTES_PER_PAIR / 30e12
-            cap_mb_per_second = (
-                2000 * data_scale * options.time_scale / len(self.endpoints)
-            )
+            cap_mb_per_second = self.compute_store_cap() / len(self.endpoints)
             command += [f"--bandwidth={cap_mb_per_second}"]
             command += [f"--bandwidth={INPUT_BUCKET}={10 * cap_mb_per_second}"]
             command += [f"--latency={0.1 / options.time_scale:.6f}"]
@@ -317,6 +346,9 @@ class Machine:
             jar = options.installation / "lib/spotline-examples.jar"
             report = self.call_cli("submit", str(jar), *job) or self.call_cli("report")
             job_log = self.call_cli("logs").get("entries", [])
+            output_digest = self.compute_output_digest(output_key)
+            if report.get("state") == "completed":
+                self.publish_time("wall", report["wall_seconds"])
         except TimeoutError:
             self.publish_time("start", start_time)
             raise
@@ -325,7 +357,10 @@ class Machine:
         summary = {
             name: value for name, value in report.items() if not isinstance(value, list)
         }
-        summary["output_digest"] = self.compute_output_digest(output_key)
+        summary["output_digest"] = output_digest
+        summary["time_scale"] = options.time_scale
+        summary["input_bytes"] = options.pairs * INPUT_BYTES_PER_PAIR
+        summary["store_cap_mb_per_second"] = self.compute_store_cap()
         summary["join_seconds"] = join_seconds
         summary["trace_start_epoch_seconds"] = start_time
         self.write_result(report | summary | {"log": job_log})
