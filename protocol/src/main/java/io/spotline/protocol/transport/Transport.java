@@ -16,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -24,6 +25,7 @@ import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +95,7 @@ public final class Transport implements AutoCloseable {
         if (serverContext == null) {
             serverContext =
                     buildContext(
-                            SslContextBuilder.forServer(credentials.createKeyManagerFactory())
+                            SslContextBuilder.forServer(createKeyManagerFactory())
                                     .clientAuth(ClientAuth.REQUIRE));
         }
         return serverContext.newHandler(channel.alloc());
@@ -104,10 +106,15 @@ public final class Transport implements AutoCloseable {
             clientContext =
                     buildContext(
                             SslContextBuilder.forClient()
-                                    .keyManager(credentials.createKeyManagerFactory())
+                                    .keyManager(createKeyManagerFactory())
                                     .endpointIdentificationAlgorithm(null));
         }
         return clientContext.newHandler(channel.alloc());
+    }
+
+    // Without the cache, each handshake converts and parses the key and the certificate again.
+    private KeyManagerFactory createKeyManagerFactory() {
+        return new OpenSslCachingX509KeyManagerFactory(credentials.createKeyManagerFactory());
     }
 
     private SslContext buildContext(SslContextBuilder builder) throws SSLException {
