@@ -12,6 +12,7 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.shuffle.BroadcastRelay;
 import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.MemoryPool;
@@ -50,6 +51,7 @@ public final class Worker implements AutoCloseable {
     private final MemoryPool memory;
     private final StoreClient store;
     private final SlotPool slots;
+    private final BroadcastRelay relay = new BroadcastRelay();
     private final PartitionServer server;
     private final CommandDispatcher dispatcher;
     private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -79,13 +81,13 @@ public final class Worker implements AutoCloseable {
         CopyCpuMeter copyCpu = new CopyCpuMeter();
         server =
                 new PartitionServer(
-                        config.credentials(), serverThreadCount, partitions, jars, copyCpu);
+                        config.credentials(), serverThreadCount, partitions, jars, relay, copyCpu);
         PeerClient.Settings peerSettings =
                 new PeerClient.Settings(
                         config.credentials(), config.peerTimeout(), config.isLoopbackTlsEnabled());
         PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
         FetchContext fetchContext =
-                new FetchContext(workerId, loop, directory, partitions, peers, memory);
+                new FetchContext(workerId, loop, directory, partitions, peers, relay, memory);
         dispatcher =
                 new CommandDispatcher(
                         new TaskServices(
@@ -120,6 +122,7 @@ public final class Worker implements AutoCloseable {
         port =
                 server.bindPort(
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
+        relay.setLocalPeer(createPeer());
         loop.postAction(session::connectCoordinators);
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
@@ -136,6 +139,14 @@ public final class Worker implements AutoCloseable {
                 config.bindHost(),
                 port,
                 config.slotCount());
+    }
+
+    private Peer createPeer() {
+        return Peer.newBuilder()
+                .setWorkerId(workerId)
+                .setHost(config.advertisedHost())
+                .setPort(port)
+                .build();
     }
 
     public long getWorkerId() {
@@ -236,11 +247,7 @@ public final class Worker implements AutoCloseable {
         public Registration.Builder createRegistration() {
             Registration.Builder registration =
                     Registration.newBuilder()
-                            .setPeer(
-                                    Peer.newBuilder()
-                                            .setWorkerId(workerId)
-                                            .setHost(config.advertisedHost())
-                                            .setPort(port))
+                            .setPeer(createPeer())
                             .setPool(config.pool())
                             .setCopyCpuSecondsPerByte(config.copyCpuSecondsPerByte())
                             .setLaunchMicros(TimeUnit.MICROSECONDS.convert(config.launchDuration()))

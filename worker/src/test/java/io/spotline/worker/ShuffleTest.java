@@ -223,6 +223,53 @@ class ShuffleTest extends TestCluster {
         assertSameLines(awaitSinkLines(reader), LINES);
     }
 
+    /** Runs a broadcast's consumer on each of {@code readerCount} new workers, all at once. */
+    private List<Node> readBroadcast(
+            Node holder,
+            PartitionInfo partition,
+            List<String> expectedLines,
+            int readerCount,
+            long fetchBudgetBytes)
+            throws Exception {
+        List<Node> readers = new ArrayList<>();
+        while (readers.size() < readerCount) {
+            readers.add(startNode(config -> config.setFetchBudgetBytes(fetchBudgetBytes)));
+            sendTable(readers.getLast(), List.of(partition), holder.getPeer());
+        }
+        readers.forEach(reader -> leaseTask(reader, createSinkTask(1, 0, 1)));
+        for (Node reader : readers) {
+            assertSameLines(awaitSinkLines(reader), expectedLines);
+        }
+        return readers;
+    }
+
+    @ParameterizedTest(name = "lineCount={0}, fetchBudgetBytes={1}")
+    @CsvSource({"1000, 100000000", "30000, 100000000", "30000, 0"})
+    void spreadsBroadcastOverConcurrentReaders(int lineCount, long fetchBudgetBytes)
+            throws Exception {
+        defineJob(Map.of("input", "unused", "broadcast", "true"));
+        Node holder = startNode();
+        List<String> lines = generateLines(1, lineCount);
+        readBroadcast(holder, runSourceTask(holder, 0, lines), lines, 8, fetchBudgetBytes);
+    }
+
+    @ParameterizedTest(name = "areRelaysDead={0}")
+    @ValueSource(booleans = {true, false})
+    void readsBroadcastFromHolderWhenRelaysLackIt(boolean areRelaysDead) throws Exception {
+        defineJob(Map.of("input", "unused", "broadcast", "true"));
+        Node holder = startNode();
+        PartitionInfo partition = runSourceTask(holder, 0, LINES);
+        for (Node relay : readBroadcast(holder, partition, LINES, 4, 100_000_000)) {
+            if (areRelaysDead) {
+                relay.worker().close();
+            } else {
+                relay.session()
+                        .sendMessage(LeaderMessage.newBuilder().addReleasedInputs(SOURCE_STAGE));
+            }
+        }
+        readBroadcast(holder, partition, LINES, 1, 100_000_000);
+    }
+
     @Test
     void fetchesBroadcastOncePerWorker() throws Exception {
         defineJob(Map.of("input", "unused", "broadcast", "true"));

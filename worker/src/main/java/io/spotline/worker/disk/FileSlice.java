@@ -5,14 +5,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/**
- * A byte range that stays readable until it is closed, even if its file is deleted.
- *
- * @param fileId differs between any two files that can differ in their bytes, on any worker
- */
+/** A byte range that stays readable until it is closed, even if its file is deleted. */
 public record FileSlice(OpenFile file, long fileId, long offset, long length)
-        implements AutoCloseable {
-    /** Fills {@code target} from {@code sliceOffset}. */
+        implements ReadableSlice {
+    @Override
     public void readFully(long sliceOffset, ByteBuffer target) throws IOException {
         file.readFully(offset + sliceOffset, target);
     }

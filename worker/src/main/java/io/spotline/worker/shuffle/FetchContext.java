@@ -11,4 +11,5 @@ public record FetchContext(
         DataDirectory directory,
         PartitionStore partitions,
         PeerClient peers,
+        BroadcastRelay relay,
         MemoryPool memory) {}

@@ -5,6 +5,7 @@ import io.spotline.execution.partition.CorruptPartitionException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
 import io.spotline.worker.disk.FileSlice;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,15 +37,22 @@ import org.slf4j.LoggerFactory;
  */
 public final class InputFetch {
     private static final Logger LOG = LoggerFactory.getLogger(InputFetch.class);
-    private static final int MAX_REQUESTS_IN_FLIGHT = 16;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 64;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    /** The n-th poll of a relay that lacks a slice follows n times this delay. */
+    private static final Duration RELAY_POLL_DELAY = Duration.ofMillis(10);
+
+    private static final int MAX_RELAY_POLL_COUNT = 64;
 
     private final FetchContext context;
     private final LocationTable table;
     private final InputRange range;
+    private final boolean isBroadcast;
     private final FetchBuffer buffer;
     private final List<Slice> slices = new ArrayList<>();
     private final Map<Long, HolderQueue> queuesByWorkerId = new HashMap<>();
+    private final Map<Long, HolderQueue> relayQueuesByWorkerId = new HashMap<>();
     private final Deque<HolderQueue> idleQueues = new ArrayDeque<>();
     private final List<Runnable> completionListeners = new ArrayList<>();
     private List<Slice> unassignedSlices = new ArrayList<>();
@@ -62,6 +71,9 @@ public final class InputFetch {
         FetchBuffer.@Nullable Extent extent;
         long fileId;
         long receivedBytes;
+        BroadcastRelay.@Nullable Offer offer;
+        boolean wasRedirected;
+        int relayPollCount;
 
         /** The workers that failed to deliver it since the last retry. */
         List<Long> failedWorkerIds = List.of();
@@ -74,13 +86,24 @@ public final class InputFetch {
     /** Starts the fetch. The caller owns the first reference. */
     public static InputFetch startFetch(
             FetchContext context, LocationTable table, InputRange range) {
-        InputFetch fetch = new InputFetch(context, table, range);
-        table.addFetch(fetch);
-        fetch.resumeFetch();
-        return fetch;
+        return new InputFetch(context, table, range, false).startRequests();
     }
 
-    private InputFetch(FetchContext context, LocationTable table, InputRange range) {
+    /** Starts the fetch of a range that many workers read; see {@link BroadcastRelay}. */
+    public static InputFetch startBroadcastFetch(
+            FetchContext context, LocationTable table, InputRange range) {
+        return new InputFetch(context, table, range, true).startRequests();
+    }
+
+    private InputFetch startRequests() {
+        table.addFetch(this);
+        resumeFetch();
+        return this;
+    }
+
+    private InputFetch(
+            FetchContext context, LocationTable table, InputRange range, boolean isBroadcast) {
+        this.isBroadcast = isBroadcast;
         this.context = context;
         this.table = table;
         this.range = range;
@@ -127,7 +150,14 @@ public final class InputFetch {
         if (--referenceCount == 0) {
             isFinished = true;
             table.removeFetch(this);
+            slices.forEach(InputFetch::withdrawOffer);
             releaseBufferIfUnused();
+        }
+    }
+
+    private static void withdrawOffer(Slice slice) {
+        if (slice.offer != null) {
+            slice.offer.withdrawOffer();
         }
     }
 
@@ -180,6 +210,9 @@ public final class InputFetch {
         if (!isFinished) {
             isFinished = true;
             failure = cause;
+            if (cause != null) {
+                slices.forEach(InputFetch::withdrawOffer);
+            }
             table.removeFetch(this);
             completionListeners.forEach(Runnable::run);
             completionListeners.clear();
@@ -197,11 +230,12 @@ public final class InputFetch {
             }
             Peer holder = selectHolder(slice);
             if (!slice.failedWorkerIds.contains(context.workerId()) && isLocal(slice)) {
+                withdrawOffer(slice);
                 localSlices.add(slice);
             } else if (holder != null) {
                 HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
                 if (queue == null) {
-                    queue = new HolderQueue(holder);
+                    queue = new HolderQueue(holder, false);
                     queuesByWorkerId.put(holder.getWorkerId(), queue);
                     newQueues.add(queue);
                 }
@@ -265,6 +299,27 @@ public final class InputFetch {
         slice.failedWorkerIds.add(failedWorkerId);
         slice.receivedBytes = 0;
         unassignedSlices.add(slice);
+    }
+
+    private void assignToRelay(Slice slice, Peer relay) {
+        slice.wasRedirected = true;
+        HolderQueue queue = relayQueuesByWorkerId.get(relay.getWorkerId());
+        if (queue == null) {
+            queue = new HolderQueue(relay, true);
+            relayQueuesByWorkerId.put(relay.getWorkerId(), queue);
+            idleQueues.add(queue);
+        }
+        queue.queuedSlices.add(slice);
+    }
+
+    private void pollRelayLater(Slice slice, Peer relay) {
+        context.loop()
+                .scheduleAction(
+                        RELAY_POLL_DELAY.multipliedBy(++slice.relayPollCount),
+                        () -> {
+                            assignToRelay(slice, relay);
+                            continueFetch();
+                        });
     }
 
     private void scheduleRetry() {
@@ -358,13 +413,15 @@ public final class InputFetch {
 
     private record Verification(@Nullable IOException failure) {}
 
-    /** The slices that one holder is to deliver. It is in {@code idleQueues} or has one request. */
+    /** The slices that one peer is to deliver. It is in {@code idleQueues} or has one request. */
     private final class HolderQueue implements ResponseHandler {
         final Peer holder;
+        final boolean isRelay;
         final Deque<Slice> queuedSlices = new ArrayDeque<>();
 
-        HolderQueue(Peer holder) {
+        HolderQueue(Peer holder, boolean isRelay) {
             this.holder = holder;
+            this.isRelay = isRelay;
         }
 
         void sendRequest() {
@@ -376,6 +433,10 @@ public final class InputFetch {
             Slice firstSlice = queuedSlices.element();
             ReadRequest.Builder request =
                     ReadRequest.newBuilder()
+                            .setKind(
+                                    isRelay
+                                            ? ReadKind.READ_KIND_RELAYED
+                                            : ReadKind.READ_KIND_BUCKETS)
                             .setStage(table.getStage())
                             .setFirstBucket(range.getFirstBucket())
                             .setEndBucket(range.getEndBucket())
@@ -388,7 +449,38 @@ public final class InputFetch {
                     break;
                 }
             }
+            // After a failure, a slice is read from a holder, so relays cannot prevent progress.
+            if (isBroadcast && queuedSlices.stream().noneMatch(slice -> slice.wasRedirected)) {
+                request.setRelayingReader(context.relay().getLocalPeer());
+                queuedSlices.forEach(this::offerSlice);
+            }
             context.peers().sendRequest(holder, request.build(), this);
+        }
+
+        private void offerSlice(Slice slice) {
+            if (slice.offer == null) {
+                slice.offer =
+                        context.relay()
+                                .createOffer(
+                                        new BroadcastRelay.SliceKey(
+                                                getId(slice),
+                                                getDigest(slice),
+                                                range.getFirstBucket(),
+                                                range.getEndBucket()));
+            }
+        }
+
+        private void removeQueue() {
+            (isRelay ? relayQueuesByWorkerId : queuesByWorkerId).remove(holder.getWorkerId());
+        }
+
+        private void failSlice(Slice slice) {
+            if (isRelay) {
+                slice.receivedBytes = 0;
+                unassignedSlices.add(slice);
+            } else {
+                unassignSlice(slice, holder.getWorkerId());
+            }
         }
 
         // Responses in flight are outside the pool, so they scale with its budget.
@@ -406,18 +498,27 @@ public final class InputFetch {
                 return;
             }
             int unassignedCount = unassignedSlices.size();
+            Iterator<Peer> relays = response.getRelaysList().iterator();
             try {
                 for (int index = 0; index < response.getSliceBytesCount(); index++) {
                     Slice slice = queuedSlices.remove();
                     slice.fileId = index == 0 ? response.getFileId() : 0;
                     slice.receivedBytes = index == 0 ? response.getStartOffset() : 0;
-                    receiveSlice(slice, response.getSliceBytes(index), payload);
+                    long sliceBytes = response.getSliceBytes(index);
+                    if (sliceBytes == ResponseEncoder.REDIRECTED && !slice.wasRedirected) {
+                        assignToRelay(slice, relays.next());
+                    } else if (sliceBytes == ResponseEncoder.PENDING
+                            && slice.relayPollCount < MAX_RELAY_POLL_COUNT) {
+                        pollRelayLater(slice, holder);
+                    } else {
+                        receiveSlice(slice, sliceBytes, payload);
+                    }
                 }
             } catch (IOException e) {
                 finishFetch(e);
             }
             if (queuedSlices.isEmpty()) {
-                queuesByWorkerId.remove(holder.getWorkerId());
+                removeQueue();
             } else {
                 idleQueues.add(this);
             }
@@ -431,7 +532,7 @@ public final class InputFetch {
         private void receiveSlice(Slice slice, long sliceBytes, ByteBuf payload)
                 throws IOException {
             if (sliceBytes < 0) {
-                unassignSlice(slice, holder.getWorkerId());
+                failSlice(slice);
                 return;
             }
             if (slice.extent == null || slice.extent.length() != sliceBytes) {
@@ -465,6 +566,12 @@ public final class InputFetch {
         private void completeSlice(Slice slice, Verification verification) {
             if (verification.failure() == null) {
                 missingSliceCount--;
+                MemorySegment memory = Objects.requireNonNull(slice.extent).memory();
+                if (slice.offer != null && memory != null) {
+                    slice.offer.setContent(memory);
+                } else {
+                    withdrawOffer(slice);
+                }
                 return;
             }
             LOG.warn(
@@ -472,15 +579,17 @@ public final class InputFetch {
                     getId(slice),
                     Identifiers.formatId(holder.getWorkerId()),
                     verification.failure().getMessage());
-            context.peers().requestVerification(holder, getId(slice), getDigest(slice));
-            unassignSlice(slice, holder.getWorkerId());
+            if (!isRelay) {
+                context.peers().requestVerification(holder, getId(slice), getDigest(slice));
+            }
+            failSlice(slice);
         }
 
         @Override
         public void handleFailure() {
             requestsInFlight--;
-            queuesByWorkerId.remove(holder.getWorkerId());
-            queuedSlices.forEach(slice -> unassignSlice(slice, holder.getWorkerId()));
+            removeQueue();
+            queuedSlices.forEach(this::failSlice);
             resumeFetch();
         }
     }

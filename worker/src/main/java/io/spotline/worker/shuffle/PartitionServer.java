@@ -49,11 +49,12 @@ public final class PartitionServer implements AutoCloseable {
             int threadCount,
             PartitionStore partitions,
             JarCache jars,
+            BroadcastRelay relay,
             CopyCpuMeter copyCpu) {
         this.copyCpu = copyCpu;
         this.credentials = credentials;
         transport = new Transport(credentials, "worker-server", threadCount);
-        encoder = new ResponseEncoder(partitions, jars);
+        encoder = new ResponseEncoder(partitions, jars, relay);
     }
 
     /** Starts to listen, and returns the port. */

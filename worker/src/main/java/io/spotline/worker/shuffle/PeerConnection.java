@@ -127,13 +127,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         int sliceCount = response.getSliceBytesCount();
         long startOffset = response.getStartOffset();
         long remainingBytes = -startOffset;
+        int redirectionCount = 0;
         for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
             remainingBytes =
                     Math.addExact(remainingBytes, Math.max(0, response.getSliceBytes(sliceIndex)));
+            if (response.getSliceBytes(sliceIndex) == ResponseEncoder.REDIRECTED) {
+                redirectionCount++;
+            }
         }
         int requestedCount =
                 request.getKind() == ReadKind.READ_KIND_JAR ? 1 : request.getDigestsCount();
-        boolean isCountValid = sliceCount >= 1 && sliceCount <= requestedCount;
+        boolean isCountValid =
+                sliceCount >= 1
+                        && sliceCount <= requestedCount
+                        && redirectionCount == response.getRelaysCount();
         boolean isOffsetValid =
                 startOffset == 0
                         || (isCountValid

@@ -2,13 +2,14 @@ package io.spotline.worker.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
-import io.spotline.worker.disk.FileSlice;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.ReadableSlice;
 import io.spotline.worker.disk.StoredPartition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,49 +30,62 @@ final class ResponseEncoder {
     static final int MIN_PAYLOAD_BYTES = 64 << 10;
     static final int MAX_PAYLOAD_BYTES = 1 << 20;
     static final int MAX_SLICE_COUNT = 256;
-    static final int MAX_OVERHEAD_BYTES = 64 + 10 * MAX_SLICE_COUNT;
+    // Per slice: its length, and a relay whose host name has up to 255 characters.
+    static final int MAX_OVERHEAD_BYTES = 64 + 300 * MAX_SLICE_COUNT;
     static final long ABSENT = -1;
+    static final long REDIRECTED = -2;
+    static final long PENDING = -3;
 
     private final PartitionStore partitions;
     private final JarCache jars;
+    private final BroadcastRelay relay;
+
+    /** The answer for one slice of a request. */
+    private sealed interface Answer {}
 
     /** The part of {@code slice} that goes into the payload. */
-    private record Chunk(@Nullable FileSlice slice, long startOffset, int length) {}
+    private record Chunk(ReadableSlice slice, long startOffset, int length) implements Answer {}
 
-    ResponseEncoder(PartitionStore partitions, JarCache jars) {
+    private record Redirection(Peer parent) implements Answer {}
+
+    private record Unavailable(long code) implements Answer {}
+
+    ResponseEncoder(PartitionStore partitions, JarCache jars, BroadcastRelay relay) {
         this.partitions = partitions;
         this.jars = jars;
+        this.relay = relay;
     }
 
     /** Throws a {@link RuntimeException} for a malformed request. */
     ByteBuf encodeResponse(ReadRequest request, int maxPayloadBytes, ByteBufAllocator allocator) {
-        List<Chunk> chunks = new ArrayList<>();
+        List<Answer> answers = new ArrayList<>();
         try {
             int payloadLimit = Math.clamp(request.getMaxPayloadBytes(), 1, maxPayloadBytes);
-            int payloadBytes = selectChunks(request, payloadLimit, chunks);
-            ByteBuf frame = allocator.ioBuffer(payloadBytes + MAX_OVERHEAD_BYTES).writeInt(0);
-            byte[] trailer = readChunks(request, chunks, frame).toByteArray();
+            int payloadBytes = selectAnswers(request, payloadLimit, answers);
+            ByteBuf frame = allocator.ioBuffer(payloadBytes + 64 + 10 * answers.size()).writeInt(0);
+            byte[] trailer = readChunks(request, answers, frame).toByteArray();
             frame.writeBytes(trailer).writeInt(trailer.length);
             return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
         } finally {
-            for (Chunk chunk : chunks) {
-                if (chunk.slice() != null) {
+            for (Answer answer : answers) {
+                if (answer instanceof Chunk chunk) {
                     chunk.slice().close();
                 }
             }
         }
     }
 
-    private int selectChunks(ReadRequest request, int payloadLimit, List<Chunk> chunks) {
+    private int selectAnswers(ReadRequest request, int payloadLimit, List<Answer> answers) {
         int sliceCount =
                 request.getKind() == ReadKind.READ_KIND_JAR
                         ? 1
                         : Math.min(request.getPartitionIndexesCount(), MAX_SLICE_COUNT);
         int payloadBytes = 0;
         for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
-            FileSlice slice = openSlice(request, sliceIndex);
-            if (slice == null) {
-                chunks.add(new Chunk(null, 0, 0));
+            ReadableSlice slice = openSlice(request, sliceIndex);
+            if (slice == null
+                    || (slice instanceof BroadcastRelay.Offer offer && offer.isPending())) {
+                answers.add(new Unavailable(slice == null ? ABSENT : PENDING));
                 continue;
             }
             long startOffset =
@@ -79,11 +93,15 @@ final class ResponseEncoder {
                             ? Math.clamp(request.getResumeOffset(), 0, slice.length())
                             : 0;
             long remainingBytes = slice.length() - startOffset;
-            if (remainingBytes <= payloadLimit - payloadBytes) {
-                chunks.add(new Chunk(slice, startOffset, (int) remainingBytes));
+            Peer parent = startOffset == 0 ? assignParent(request, sliceIndex, slice) : null;
+            if (parent != null) {
+                slice.close();
+                answers.add(new Redirection(parent));
+            } else if (remainingBytes <= payloadLimit - payloadBytes) {
+                answers.add(new Chunk(slice, startOffset, (int) remainingBytes));
                 payloadBytes += (int) remainingBytes;
             } else if (sliceIndex == 0) {
-                chunks.add(new Chunk(slice, startOffset, payloadLimit));
+                answers.add(new Chunk(slice, startOffset, payloadLimit));
                 return payloadLimit;
             } else {
                 slice.close();
@@ -93,7 +111,26 @@ final class ResponseEncoder {
         return payloadBytes;
     }
 
-    private @Nullable FileSlice openSlice(ReadRequest request, int sliceIndex) {
+    private @Nullable Peer assignParent(ReadRequest request, int sliceIndex, ReadableSlice slice) {
+        return request.getKind() == ReadKind.READ_KIND_BUCKETS
+                        && request.hasRelayingReader()
+                        && slice.length() >= BroadcastRelay.MIN_RELAYED_BYTES
+                ? relay.assignParent(
+                        getSliceKey(request, sliceIndex),
+                        request.getRelayingReader(),
+                        System.nanoTime())
+                : null;
+    }
+
+    private static BroadcastRelay.SliceKey getSliceKey(ReadRequest request, int sliceIndex) {
+        return new BroadcastRelay.SliceKey(
+                getPartitionId(request, sliceIndex),
+                request.getDigests(sliceIndex),
+                request.getFirstBucket(),
+                request.getEndBucket());
+    }
+
+    private @Nullable ReadableSlice openSlice(ReadRequest request, int sliceIndex) {
         return switch (request.getKind()) {
             case READ_KIND_BUCKETS ->
                     partitions.openBuckets(
@@ -101,6 +138,7 @@ final class ResponseEncoder {
                             request.getDigests(sliceIndex),
                             request.getFirstBucket(),
                             request.getEndBucket());
+            case READ_KIND_RELAYED -> relay.findOffer(getSliceKey(request, sliceIndex));
             case READ_KIND_WHOLE_FILE ->
                     partitions.openWholeFile(
                             getPartitionId(request, sliceIndex), request.getDigests(sliceIndex));
@@ -120,39 +158,49 @@ final class ResponseEncoder {
         };
     }
 
-    private ReadResponse readChunks(ReadRequest request, List<Chunk> chunks, ByteBuf frame) {
+    private ReadResponse readChunks(ReadRequest request, List<Answer> answers, ByteBuf frame) {
         ReadResponse.Builder response = ReadResponse.newBuilder();
-        for (int sliceIndex = 0; sliceIndex < chunks.size(); sliceIndex++) {
-            Chunk chunk = chunks.get(sliceIndex);
-            FileSlice slice = chunk.slice();
-            if (slice == null) {
-                response.addSliceBytes(ABSENT);
-                continue;
-            }
-            try {
-                slice.readFully(
-                        chunk.startOffset(),
-                        frame.internalNioBuffer(frame.writerIndex(), chunk.length()));
-            } catch (IOException _) {
-                if (request.getKind() != ReadKind.READ_KIND_JAR) {
-                    startVerification(request, sliceIndex);
-                }
-                response.addSliceBytes(ABSENT);
-                continue;
-            }
-            frame.writerIndex(frame.writerIndex() + chunk.length());
-            response.addSliceBytes(slice.length());
-            if (sliceIndex == 0) {
-                response.setFileId(slice.fileId()).setStartOffset(chunk.startOffset());
+        for (int sliceIndex = 0; sliceIndex < answers.size(); sliceIndex++) {
+            switch (answers.get(sliceIndex)) {
+                case Unavailable(long code) -> response.addSliceBytes(code);
+                case Redirection(Peer parent) ->
+                        response.addSliceBytes(REDIRECTED).addRelays(parent);
+                case Chunk chunk -> readChunk(request, sliceIndex, chunk, frame, response);
             }
         }
-        if (request.getKind() == ReadKind.READ_KIND_WHOLE_FILE && !chunks.isEmpty()) {
+        if (request.getKind() == ReadKind.READ_KIND_WHOLE_FILE && !answers.isEmpty()) {
             StoredPartition partition =
                     partitions.findPartition(getPartitionId(request, 0), request.getDigests(0));
             response.setComputeMicros(
                     partition == null ? 0 : partition.getInfo().getComputeMicros());
         }
         return response.build();
+    }
+
+    private void readChunk(
+            ReadRequest request,
+            int sliceIndex,
+            Chunk chunk,
+            ByteBuf frame,
+            ReadResponse.Builder response) {
+        ReadableSlice slice = chunk.slice();
+        try {
+            slice.readFully(
+                    chunk.startOffset(),
+                    frame.internalNioBuffer(frame.writerIndex(), chunk.length()));
+        } catch (IOException _) {
+            if (request.getKind() == ReadKind.READ_KIND_BUCKETS
+                    || request.getKind() == ReadKind.READ_KIND_WHOLE_FILE) {
+                startVerification(request, sliceIndex);
+            }
+            response.addSliceBytes(ABSENT);
+            return;
+        }
+        frame.writerIndex(frame.writerIndex() + chunk.length());
+        response.addSliceBytes(slice.length());
+        if (sliceIndex == 0) {
+            response.setFileId(slice.fileId()).setStartOffset(chunk.startOffset());
+        }
     }
 
     private void startVerification(ReadRequest request, int sliceIndex) {

@@ -139,7 +139,7 @@ final class WorkerJob {
             if (fetch != null) {
                 fetch.releaseFetch();
             }
-            fetch = InputFetch.startFetch(services.fetchContext(), table, range);
+            fetch = InputFetch.startBroadcastFetch(services.fetchContext(), table, range);
             sharedFetches.put(key, fetch);
         }
         return fetch.retainFetch();

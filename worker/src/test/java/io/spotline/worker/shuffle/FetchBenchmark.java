@@ -47,7 +47,12 @@ final class FetchBenchmark {
         PartitionStore holder = new PartitionStore(loop, _ -> {}, directory, Long.MAX_VALUE);
         int port =
                 new PartitionServer(
-                                credentials, 1, holder, new JarCache(directory), new CopyCpuMeter())
+                                credentials,
+                                1,
+                                holder,
+                                new JarCache(directory),
+                                new BroadcastRelay(),
+                                new CopyCpuMeter())
                         .bindPort(Addresses.parseAddress("127.0.0.1:0"));
         LocationUpdate.Builder update = LocationUpdate.newBuilder();
         for (int index = 0; index < PEER_COUNT; index++) {
@@ -71,6 +76,7 @@ final class FetchBenchmark {
                         directory,
                         new PartitionStore(loop, _ -> {}, directory, 0),
                         new PeerClient(loop, _ -> {}, transport, settings),
+                        new BroadcastRelay(),
                         new MemoryPool(256 << 20));
         StringBuilder results = new StringBuilder("CPU-seconds per GB in each round:");
         for (int round = 0; round < ROUND_COUNT; round++) {
