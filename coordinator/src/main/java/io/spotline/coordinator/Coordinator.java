@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One member of the coordinator group. */
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-    private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration THREAD_STOP_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_NETWORK_THREAD_COUNT = 4;
 

@@ -45,7 +45,7 @@ public final class ControlClient {
         }
         Channel channel = registration.channel();
         ControlHandler<LeaderMessage, WorkerMessage> handler =
-                new ControlHandler<>(channel, HEARTBEAT, timeouts, listener);
+                new ControlHandler<>(channel, HEARTBEAT, timeouts, listener).enableHeartbeatEcho();
         channel.eventLoop()
                 .execute(
                         () -> {

@@ -37,7 +37,10 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private boolean isClosing;
     private boolean hasSentMessage;
     private boolean hasReceivedCloseNotify;
+    private boolean isEchoEnabled;
+    private boolean hasEchoed;
     private int silentTickCount;
+    private int ticksSinceWrite;
 
     ControlHandler(
             Channel channel,
@@ -48,6 +51,16 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
         this.heartbeat = heartbeat;
         this.timeouts = timeouts;
         this.listener = listener;
+    }
+
+    /**
+     * Makes this end answer each heartbeat, and send its own only after a quarter of the read
+     * timeout without a write. The other end then sets the rate, and the answers carry TCP's
+     * acknowledgements.
+     */
+    ControlHandler<I, O> enableHeartbeatEcho() {
+        isEchoEnabled = true;
+        return this;
     }
 
     void installPipeline(SslHandler tlsHandler, Parser<I> parser) {
@@ -90,11 +103,19 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     // Counting ticks instead of reading a clock keeps a local pause from expiring the timeout.
     private void handleTick() {
         silentTickCount++;
-        if (silentTickCount > timeouts.readTimeout().dividedBy(timeouts.heartbeatInterval())) {
+        ticksSinceWrite++;
+        long timeoutTickCount = timeouts.readTimeout().dividedBy(timeouts.heartbeatInterval());
+        if (silentTickCount > timeoutTickCount) {
             closeWithCause(
                     new SocketTimeoutException(
                             "no data within readTimeout=" + timeouts.readTimeout()));
-        } else if (hasSentMessage && channel.isWritable()) {
+        } else if (!hasEchoed || ticksSinceWrite > timeoutTickCount / 4) {
+            writeHeartbeat();
+        }
+    }
+
+    private void writeHeartbeat() {
+        if (hasSentMessage && channel.isWritable()) {
             writeMessage(heartbeat);
         }
     }
@@ -104,6 +125,10 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (isConnected && !isClosing) {
             listener.onMessage(this, (I) message);
+            if (isEchoEnabled && ((MessageLite) message).getSerializedSize() == 0) {
+                hasEchoed = true;
+                writeHeartbeat();
+            }
         }
     }
 
@@ -135,6 +160,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
             return;
         }
         hasSentMessage = true;
+        ticksSinceWrite = 0;
         try {
             channel.writeAndFlush(
                     MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());

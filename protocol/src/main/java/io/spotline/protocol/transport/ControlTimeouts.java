@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * The liveness settings of one end of a control connection.
  *
- * @param heartbeatInterval the longest time between two messages from this end
+ * @param heartbeatInterval the longest time between two messages from this end. A client that
+ *     receives heartbeats answers those instead.
  * @param readTimeout the connection ends after this long without a byte from the other end. A pause
  *     of this process counts as one heartbeat interval at most.
  */

@@ -106,6 +106,19 @@ class ControlConnectionTest {
     }
 
     @Test
+    void clientAnswersHeartbeatsBetweenItsOwnTicks() throws Exception {
+        ControlTimeouts longTimeouts =
+                new ControlTimeouts(Duration.ofHours(1), Duration.ofHours(2));
+        ControlClient.connect(transport, server.getAddress(), longTimeouts, worker);
+        worker.connection.get().sendMessage(REGISTRATION);
+        assertThat(leader.messages.take()).isEqualTo(REGISTRATION);
+        leader.connection.get().sendMessage(LeaderMessage.getDefaultInstance());
+        for (int heartbeatCount = 0; heartbeatCount < 3; heartbeatCount++) {
+            assertThat(leader.messages.take().hasReport()).isTrue();
+        }
+    }
+
+    @Test
     void closesSilentConnectionAfterReadTimeout() throws Exception {
         ControlTimeouts shortTimeouts =
                 new ControlTimeouts(Duration.ofMillis(10), Duration.ofMillis(50));
