@@ -15,14 +15,13 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class InputFetch {
     private static final Logger LOG = LoggerFactory.getLogger(InputFetch.class);
     private static final int MAX_REQUESTS_IN_FLIGHT = 64;
+    private static final long ORDER_MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     /** The n-th poll of a relay that lacks a slice follows n times this delay. */
@@ -248,8 +248,13 @@ public final class InputFetch {
             }
         }
         unassignedSlices = waitingSlices;
-        // Without a random order, all readers of a stage would start at the same holder.
-        Collections.shuffle(newQueues, ThreadLocalRandom.current());
+        // The order differs between workers, so they do not start at the same holder. It is equal
+        // for the fetches of one worker, so their requests and responses share packets.
+        newQueues.sort(
+                Comparator.comparingLong(
+                        queue ->
+                                (queue.holder.getWorkerId() ^ context.workerId())
+                                        * ORDER_MULTIPLIER));
         idleQueues.addAll(newQueues);
         if (!localSlices.isEmpty()) {
             readLocalSlices(localSlices);

@@ -2,6 +2,7 @@ package io.spotline.worker.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves partitions and jars to authenticated peers. A connection has at most one response in
- * memory. While the responses of all connections exceed the buffer budget, new responses are small
- * instead of delayed, so a stalled reader never blocks another.
+ * Serves partitions and jars to authenticated peers. A connection has at most one batch of
+ * responses in memory. While the responses of all connections exceed the buffer budget, new
+ * responses are small instead of delayed, so a stalled reader never blocks another.
  */
 // A failed write or close ends the connection, so their futures need no listener.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -37,6 +38,7 @@ public final class PartitionServer implements AutoCloseable {
     private static final long BUFFER_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
     private static final int MAX_QUEUED_REQUEST_COUNT = 64;
+    private static final int MAX_BATCH_BYTES = 512 << 10;
 
     private final Credentials credentials;
     private final Transport transport;
@@ -128,50 +130,70 @@ public final class PartitionServer implements AutoCloseable {
                 throw new IOException("the peer sent data before it authenticated");
             }
             requests.add(request);
-            serveNextRequest(context);
+            if (requests.size() >= MAX_QUEUED_REQUEST_COUNT) {
+                serveNextRequests(context);
+            }
         }
 
-        private void serveNextRequest(ChannelHandlerContext context) {
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            serveNextRequests(context);
+        }
+
+        private void serveNextRequests(ChannelHandlerContext context) {
             context.channel().config().setAutoRead(requests.size() < MAX_QUEUED_REQUEST_COUNT);
             if (isWriting || requests.isEmpty()) {
                 return;
             }
-            ReadRequest request = requests.remove();
-            if (request.getKind() == ReadKind.READ_KIND_WHOLE_FILE) {
+            if (isCopyNext()) {
                 long startNanos = copyCpu.getThreadNanos();
-                sendResponse(context, request);
+                sendResponses(context);
                 copyCpu.addSendingTime(startNanos);
             } else {
-                sendResponse(context, request);
+                sendResponses(context);
             }
         }
 
-        private void sendResponse(ChannelHandlerContext context, ReadRequest request) {
+        private boolean isCopyNext() {
+            return requests.element().getKind() == ReadKind.READ_KIND_WHOLE_FILE;
+        }
+
+        /** Sends one chunk of a copy, or as many other responses as fit in one flush. */
+        private void sendResponses(ChannelHandlerContext context) {
+            boolean isWithinBudget = bufferedBytes.get() < BUFFER_BUDGET_BYTES;
             int maxPayloadBytes =
-                    bufferedBytes.get() < BUFFER_BUDGET_BYTES
+                    isWithinBudget
                             ? ResponseEncoder.MAX_PAYLOAD_BYTES
                             : ResponseEncoder.MIN_PAYLOAD_BYTES;
-            ByteBuf response = encoder.encodeResponse(request, maxPayloadBytes, context.alloc());
-            int responseBytes = response.readableBytes();
+            int maxBatchBytes = isWithinBudget && !isCopyNext() ? MAX_BATCH_BYTES : 0;
+            int batchBytes = 0;
+            ChannelFuture lastWrite;
+            do {
+                ByteBuf response =
+                        encoder.encodeResponse(requests.remove(), maxPayloadBytes, context.alloc());
+                batchBytes += response.readableBytes();
+                lastWrite = context.write(response);
+            } while (batchBytes < maxBatchBytes && !requests.isEmpty() && !isCopyNext());
+            int responseBytes = batchBytes;
             bufferedBytes.addAndGet(responseBytes);
             isWriting = true;
-            context.writeAndFlush(response)
-                    .addListener(
-                            result -> {
-                                bufferedBytes.addAndGet(-responseBytes);
-                                isWriting = false;
-                                if (!result.isSuccess()) {
-                                    context.close();
-                                } else if (!requests.isEmpty()) {
-                                    // Queuing gives the other connections their turns.
-                                    context.executor().execute(() -> resumeServing(context));
-                                }
-                            });
+            context.flush();
+            lastWrite.addListener(
+                    result -> {
+                        bufferedBytes.addAndGet(-responseBytes);
+                        isWriting = false;
+                        if (!result.isSuccess()) {
+                            context.close();
+                        } else if (!requests.isEmpty()) {
+                            // Queuing gives the other connections their turns.
+                            context.executor().execute(() -> resumeServing(context));
+                        }
+                    });
         }
 
         private void resumeServing(ChannelHandlerContext context) {
             try {
-                serveNextRequest(context);
+                serveNextRequests(context);
             } catch (RuntimeException | Error e) {
                 exceptionCaught(context, e);
             }

@@ -30,6 +30,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Channel channel;
     private boolean isAuthenticated;
     private boolean isClosed;
+    private boolean isFlushQueued;
     private int silentTickCount;
 
     private record Call(ReadRequest request, ResponseHandler handler) {}
@@ -48,9 +49,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void writeRequest(ReadRequest request) {
-        if (channel != null) {
-            channel.writeAndFlush(
-                    MessageCodec.encodeMessage(channel.alloc(), request), channel.voidPromise());
+        Channel target = channel;
+        if (target == null) {
+            return;
+        }
+        target.write(MessageCodec.encodeMessage(target.alloc(), request), target.voidPromise());
+        if (!isFlushQueued) {
+            isFlushQueued = true;
+            // The requests that other fetches make in this iteration of the loop join the packet.
+            loop.postAction(
+                    () -> {
+                        isFlushQueued = false;
+                        target.flush();
+                    });
         }
     }
 
