@@ -47,3 +47,4 @@ until the previous leader's worker count is back, or for the grace period. In a 
 simulation of the `large` job on 24 workers (a 27 s job, mean of 12 `crash` nights) the overhead was 1.88-1.95. Ending the wait
 after a tenth of the grace period without a registration, only if the previous leader had just seen losses, gave 1.64. That
 run also had the retuned copy policy, which by itself moves this figure by less than 0.08.
+Since then the leader waits for worker ids, and learns of exits through [standby connections](failover.md).
