@@ -61,8 +61,8 @@ public final class MemberSupervisor {
     private boolean isGroupVerified;
     private boolean isResumed;
 
-    /** Set while the stored log cannot be applied, so that its server must not vote. */
-    private @Nullable String stateFailure;
+    /** Why the storage cannot be opened or applied. The server stays stopped while this is set. */
+    private @Nullable String storageFailure;
 
     /** The latest group, once this process has held a member id. An empty disk repairs nothing. */
     private @Nullable GroupDescriptor groupToRepair;
@@ -148,12 +148,17 @@ public final class MemberSupervisor {
     }
 
     private void resumeMember(MemberIdentity identity) throws IOException {
-        if (stateFailure != null) {
-            replaceMember(identity.getGroup(), stateFailure);
-        } else if (hasFreeSpace()) {
-            startServer(identity, StartupOption.RECOVER);
-        } else {
+        if (!hasFreeSpace()) {
             groupToRepair = identity.getGroup();
+        } else if (storageFailure != null) {
+            replaceMember(identity.getGroup(), storageFailure);
+        } else {
+            try {
+                startServer(identity, StartupOption.RECOVER);
+            } catch (IOException e) {
+                storageFailure = dataDirectory.isFull() ? null : e.getMessage();
+                throw e;
+            }
         }
     }
 
@@ -268,7 +273,7 @@ public final class MemberSupervisor {
             throw failure;
         }
         if (failure != null) {
-            stateFailure = failure.toString();
+            storageFailure = failure.toString();
             stopMember();
             return;
         }
@@ -302,6 +307,7 @@ public final class MemberSupervisor {
                 case NONE -> {}
                 case RESTART_SERVER -> {
                     logProblem("this member applies no new entries; restarting its Raft server");
+                    storageFailure = null;
                     stopMember();
                 }
                 case REPLACE_MEMBER ->
@@ -408,7 +414,7 @@ public final class MemberSupervisor {
         LOG.warn("discarding the Raft storage of {}: {}", settings.address(), reason);
         stopMember();
         dataDirectory.deleteMember();
-        stateFailure = null;
+        storageFailure = null;
     }
 
     private void stopMember() throws IOException {
