@@ -18,6 +18,13 @@ final class Speculator {
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
 
+    /** The states of a worker that joins during a job, from slowest to fastest. */
+    private enum WarmUpState {
+        LOADING,
+        COMPILING,
+        WARM
+    }
+
     private final Fleet fleet;
     private final Attempts attempts;
     private final Outbox outbox;
@@ -32,8 +39,7 @@ final class Speculator {
     /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
     void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
         long nowMicros = outbox.getNowMicros();
-        WorkerState idleWorker = findIdleWorker(null);
-        if (nowMicros < nextScanMicros || idleWorker == null) {
+        if (nowMicros < nextScanMicros || findIdleWorker(null) == null) {
             return;
         }
         long intervalMicros =
@@ -41,6 +47,7 @@ final class Speculator {
                         ? 0
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
+        List<Attempt> coldAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
             for (StageRun stage : job.runningStages) {
@@ -68,10 +75,10 @@ final class Speculator {
                     }
                     if (isQueued(attempt)
                             || isDoomed(attempt, meanMicros)
-                            || isStraggling(attempt, meanMicros)
-                            || (isWarmingUp(attempt.worker, job)
-                                    && !isWarmingUp(idleWorker, job))) {
+                            || isStraggling(attempt, meanMicros)) {
                         urgentAttempts.add(attempt);
+                    } else if (getWarmUpState(attempt.worker, job) != WarmUpState.WARM) {
+                        coldAttempts.add(attempt);
                     } else if (isHedged) {
                         hedgedAttempts.add(attempt);
                     }
@@ -79,17 +86,27 @@ final class Speculator {
             }
         }
         nextScanMicros = nowMicros + intervalMicros;
+        urgentAttempts.forEach(attempt -> duplicateAttempt(attempt, false));
+        coldAttempts.forEach(attempt -> duplicateAttempt(attempt, true));
         // The latest attempts have the longest exposure ahead of them.
-        urgentAttempts.addAll(hedgedAttempts.reversed());
-        for (Attempt attempt : urgentAttempts) {
-            WorkerState worker = findIdleWorker(attempt.worker);
-            if (worker == null) {
-                return;
-            }
-            attempts.leaseTask(attempt.partition, worker);
-            if (isQueued(attempt)) {
-                attempts.cancelAttempt(attempt);
-            }
+        hedgedAttempts.reversed().forEach(attempt -> duplicateAttempt(attempt, false));
+    }
+
+    private void duplicateAttempt(Attempt attempt, boolean needsWarmerWorker) {
+        WorkerState worker = findIdleWorker(attempt.worker);
+        if (worker == null) {
+            return;
+        }
+        JobRun job = attempt.partition.stage.job;
+        WarmUpState state = getWarmUpState(worker, job);
+        if (state == WarmUpState.LOADING
+                || (needsWarmerWorker
+                        && state.compareTo(getWarmUpState(attempt.worker, job)) <= 0)) {
+            return;
+        }
+        attempts.leaseTask(attempt.partition, worker);
+        if (isQueued(attempt)) {
+            attempts.cancelAttempt(attempt);
         }
     }
 
@@ -100,9 +117,12 @@ final class Speculator {
                 && !attempt.partition.stage.usesStore();
     }
 
-    private boolean isWarmingUp(WorkerState worker, JobRun job) {
-        return worker.startMicros > job.submittedMicros
-                && outbox.getNowMicros() < worker.startMicros + WARM_UP_MICROS;
+    private WarmUpState getWarmUpState(WorkerState worker, JobRun job) {
+        if (worker.startMicros <= job.submittedMicros
+                || outbox.getNowMicros() >= worker.startMicros + WARM_UP_MICROS) {
+            return WarmUpState.WARM;
+        }
+        return worker.hasFinishedTask ? WarmUpState.COMPILING : WarmUpState.LOADING;
     }
 
     private boolean isDoomed(Attempt attempt, double meanMicros) {

@@ -100,6 +100,7 @@ final class WorkerEvents {
             }
         }
         worker.failureCount = 0;
+        worker.hasFinishedTask = true;
         stage.job.jarHolder = worker;
         if (stage.resultCount == 0) {
             planner.requestEvaluation();

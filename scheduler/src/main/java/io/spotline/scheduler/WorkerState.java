@@ -32,6 +32,7 @@ final class WorkerState {
     /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
     boolean isRetiring;
 
+    boolean hasFinishedTask;
     boolean isReleased;
     boolean isQuarantined;
     boolean reachesStore = true;
