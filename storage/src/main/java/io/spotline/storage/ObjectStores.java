@@ -1,13 +1,10 @@
 package io.spotline.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Creates stores that serve both S3 and file URIs. The S3 client is created at its first use. */
@@ -38,19 +35,20 @@ public final class ObjectStores {
     }
 
     public static ObjectStore createStore(S3Config s3Config) {
-        return new RoutingStore(s3Config);
+        return new SchemeStore(s3Config);
     }
 
-    private static final class RoutingStore implements ObjectStore {
+    private static final class SchemeStore extends RoutingObjectStore {
         private final ObjectStore directoryStore = new DirectoryObjectStore();
         private final S3Config s3Config;
         private @Nullable ObjectStore s3Store;
 
-        RoutingStore(S3Config s3Config) {
+        SchemeStore(S3Config s3Config) {
             this.s3Config = s3Config;
         }
 
-        private ObjectStore selectStore(String uri) throws IOException {
+        @Override
+        ObjectStore selectStore(String uri) throws IOException {
             return StorageUris.isS3Uri(uri) ? getS3Store(uri) : directoryStore;
         }
 
@@ -62,35 +60,9 @@ public final class ObjectStores {
         }
 
         @Override
-        public Optional<ObjectInfo> findObject(String uri) throws IOException {
-            return selectStore(uri).findObject(uri);
-        }
-
-        @Override
         public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
                 throws IOException {
             return selectStore(prefix).listPage(prefix, recursive, token);
-        }
-
-        @Override
-        public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
-                throws IOException {
-            return selectStore(object.uri()).openRange(object, startOffset, endOffset);
-        }
-
-        @Override
-        public void putBytes(String uri, byte[] content) throws IOException {
-            selectStore(uri).putBytes(uri, content);
-        }
-
-        @Override
-        public void putFile(String uri, Path file) throws IOException {
-            selectStore(uri).putFile(uri, file);
-        }
-
-        @Override
-        public boolean putIfAbsent(String uri, byte[] content) throws IOException {
-            return selectStore(uri).putIfAbsent(uri, content);
         }
 
         @Override
@@ -101,11 +73,6 @@ public final class ObjectStores {
             if (!s3Uris.isEmpty()) {
                 getS3Store(s3Uris.getFirst()).deleteObjects(s3Uris);
             }
-        }
-
-        @Override
-        public void deleteVersion(ObjectInfo object) throws IOException {
-            selectStore(object.uri()).deleteVersion(object);
         }
 
         @Override

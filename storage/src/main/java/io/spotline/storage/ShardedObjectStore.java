@@ -1,15 +1,12 @@
 package io.spotline.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,21 +18,17 @@ import org.jspecify.annotations.Nullable;
  * so conditional writes keep their meaning. All clients must list the same shards in the same
  * order.
  */
-final class ShardedObjectStore implements ObjectStore {
+final class ShardedObjectStore extends RoutingObjectStore {
     private final List<ObjectStore> shards;
 
     ShardedObjectStore(List<ObjectStore> shards) {
         this.shards = List.copyOf(shards);
     }
 
-    private ObjectStore selectShard(String uri) {
+    @Override
+    ObjectStore selectStore(String uri) {
         UUID hash = UUID.nameUUIDFromBytes(uri.getBytes(StandardCharsets.UTF_8));
         return shards.get(Math.floorMod(hash.getLeastSignificantBits(), shards.size()));
-    }
-
-    @Override
-    public Optional<ObjectInfo> findObject(String uri) throws IOException {
-        return selectShard(uri).findObject(uri);
     }
 
     /** Returns the whole listing as one page. */
@@ -59,38 +52,12 @@ final class ShardedObjectStore implements ObjectStore {
     }
 
     @Override
-    public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
-            throws IOException {
-        return selectShard(object.uri()).openRange(object, startOffset, endOffset);
-    }
-
-    @Override
-    public void putBytes(String uri, byte[] content) throws IOException {
-        selectShard(uri).putBytes(uri, content);
-    }
-
-    @Override
-    public void putFile(String uri, Path file) throws IOException {
-        selectShard(uri).putFile(uri, file);
-    }
-
-    @Override
-    public boolean putIfAbsent(String uri, byte[] content) throws IOException {
-        return selectShard(uri).putIfAbsent(uri, content);
-    }
-
-    @Override
     public void deleteObjects(Collection<String> uris) throws IOException {
         Map<ObjectStore, List<String>> urisByShard =
-                uris.stream().collect(Collectors.groupingBy(this::selectShard));
+                uris.stream().collect(Collectors.groupingBy(this::selectStore));
         ParallelTransfers.transferAll(
                 new ArrayList<>(urisByShard.entrySet()),
                 entry -> entry.getKey().deleteObjects(entry.getValue()));
-    }
-
-    @Override
-    public void deleteVersion(ObjectInfo object) throws IOException {
-        selectShard(object.uri()).deleteVersion(object);
     }
 
     @Override

@@ -1,0 +1,42 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Forwards each call about a single object to the store that holds it. */
+abstract class RoutingObjectStore implements ObjectStore {
+    abstract ObjectStore selectStore(String uri) throws IOException;
+
+    @Override
+    public Optional<ObjectInfo> findObject(String uri) throws IOException {
+        return selectStore(uri).findObject(uri);
+    }
+
+    @Override
+    public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
+            throws IOException {
+        return selectStore(object.uri()).openRange(object, startOffset, endOffset);
+    }
+
+    @Override
+    public void putBytes(String uri, byte[] content) throws IOException {
+        selectStore(uri).putBytes(uri, content);
+    }
+
+    @Override
+    public void putFile(String uri, Path file) throws IOException {
+        selectStore(uri).putFile(uri, file);
+    }
+
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+        return selectStore(uri).putIfAbsent(uri, content);
+    }
+
+    @Override
+    public void deleteVersion(ObjectInfo object) throws IOException {
+        selectStore(object.uri()).deleteVersion(object);
+    }
+}
