@@ -74,8 +74,7 @@ final class S3ObjectStore implements ObjectStore {
                         .encodingType(EncodingType.URL)
                         .continuationToken(token)
                         .build();
-        ListObjectsV2Response response =
-                requests.sendWithRetries(prefix, _ -> client.listObjectsV2(request));
+        ListObjectsV2Response response = requests.sendWithRetries(prefix, _ -> sendList(request));
         return new ListPage(
                 response.contents().stream()
                         .map(
@@ -88,9 +87,18 @@ final class S3ObjectStore implements ObjectStore {
                 response.commonPrefixes().stream()
                         .map(entry -> bucketUri + entry.prefix())
                         .toList(),
-                Boolean.TRUE.equals(response.isTruncated())
+                response.isTruncated()
                         ? Objects.requireNonNull(response.nextContinuationToken())
                         : null);
+    }
+
+    private ListObjectsV2Response sendList(ListObjectsV2Request request) throws IOException {
+        ListObjectsV2Response response = client.listObjectsV2(request);
+        // The SDK would present an empty body with status 200 as the end of the listing.
+        if (response.isTruncated() == null) {
+            throw new IOException("the reply to ListObjectsV2 has no IsTruncated element");
+        }
+        return response;
     }
 
     @Override

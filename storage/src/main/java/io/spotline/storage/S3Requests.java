@@ -34,6 +34,7 @@ final class S3Requests {
                     "BadDigest",
                     "ExpiredToken",
                     "InternalError",
+                    "ServiceUnavailable",
                     "SlowDown",
                     "OperationAborted",
                     "ConditionalRequestConflict");

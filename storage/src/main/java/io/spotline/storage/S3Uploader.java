@@ -169,19 +169,26 @@ final class S3Uploader {
             String uploadId,
             String uploadToken,
             List<CompletedPart> parts,
-            S3Requests.Progress progress) {
+            S3Requests.Progress progress)
+            throws IOException {
         String bucket = StorageUris.getBucket(uri);
         String key = StorageUris.getKey(uri);
         progress.allowLongStall();
         try {
-            return client.completeMultipartUpload(
-                    complete ->
-                            complete.bucket(bucket)
-                                    .key(key)
-                                    .uploadId(uploadId)
-                                    .multipartUpload(upload -> upload.parts(parts)));
+            var response =
+                    client.completeMultipartUpload(
+                            complete ->
+                                    complete.bucket(bucket)
+                                            .key(key)
+                                            .uploadId(uploadId)
+                                            .multipartUpload(upload -> upload.parts(parts)));
+            // S3 sends status 200 before it knows the outcome, and the SDK accepts an empty body.
+            if (response.eTag() == null) {
+                throw new IOException("the reply to CompleteMultipartUpload has no ETag");
+            }
+            return response;
         } catch (S3Exception e) {
-            if (e.statusCode() != 404) {
+            if (e.statusCode() != 404 && !S3Requests.getErrorCode(e).equals("NoSuchUpload")) {
                 throw e;
             }
             // The upload is gone: an attempt whose reply was lost may have completed it.
