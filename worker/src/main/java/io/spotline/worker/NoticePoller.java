@@ -14,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,11 @@ final class NoticePoller {
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final String AWS_TOKEN_SECONDS = "21600";
     // A Freeze only pauses the machine for a few seconds.
-    private static final Set<String> AZURE_REVOKING_EVENTS =
-            Set.of("Preempt", "Terminate", "Reboot", "Redeploy");
+    private static final Set<String> AZURE_DELETING_EVENTS = Set.of("Preempt", "Terminate");
+    private static final Set<String> AZURE_RESTARTING_EVENTS = Set.of("Reboot", "Redeploy");
+    // Azure announces the replacement of a degraded host days ahead; the worker is useful till
+    // then.
+    private static final Duration MAX_AZURE_NOTICE = Duration.ofMinutes(15);
 
     private final CloudProvider provider;
     private final URI metadataUri;
@@ -121,23 +125,34 @@ final class NoticePoller {
                             "instance/compute/name?api-version=2021-02-01&format=text");
         }
         String document = requestAzureDocument("scheduledevents?api-version=2020-07-01");
-        for (JsonElement element :
-                JsonParser.parseString(document).getAsJsonObject().getAsJsonArray("Events")) {
-            JsonObject event = element.getAsJsonObject();
-            // Every machine of a placement group sees the events of the others.
-            if (AZURE_REVOKING_EVENTS.contains(event.get("EventType").getAsString())
-                    && event.getAsJsonArray("Resources")
-                            .contains(new JsonPrimitive(azureMachineName))) {
-                String notBefore = event.get("NotBefore").getAsString();
-                return Optional.of(
-                        notBefore.isBlank()
-                                ? defaultDuration
-                                : getTimeUntil(
-                                        DateTimeFormatter.RFC_1123_DATE_TIME.parse(
-                                                notBefore, Instant::from)));
-            }
-        }
-        return Optional.empty();
+        return JsonParser.parseString(document)
+                .getAsJsonObject()
+                .getAsJsonArray("Events")
+                .asList()
+                .stream()
+                .map(JsonElement::getAsJsonObject)
+                .filter(this::isAzureRevocation)
+                .map(event -> getTimeUntilAzureEvent(event.get("NotBefore").getAsString()))
+                .filter(remainingTime -> remainingTime.compareTo(MAX_AZURE_NOTICE) <= 0)
+                .min(Comparator.naturalOrder());
+    }
+
+    private boolean isAzureRevocation(JsonObject event) {
+        String type = event.get("EventType").getAsString();
+        // A started restart stays listed for minutes, also after the machine is back.
+        boolean isPendingRestart =
+                AZURE_RESTARTING_EVENTS.contains(type)
+                        && event.get("EventStatus").getAsString().equals("Scheduled");
+        // Every machine of a placement group sees the events of the others.
+        return (AZURE_DELETING_EVENTS.contains(type) || isPendingRestart)
+                && event.getAsJsonArray("Resources").contains(new JsonPrimitive(azureMachineName));
+    }
+
+    private Duration getTimeUntilAzureEvent(String notBefore) {
+        return notBefore.isBlank()
+                ? defaultDuration
+                : getTimeUntil(
+                        DateTimeFormatter.RFC_1123_DATE_TIME.parse(notBefore, Instant::from));
     }
 
     // A time in the past means that the revocation is late or the clock is wrong. Either way the

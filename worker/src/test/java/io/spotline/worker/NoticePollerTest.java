@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,31 +91,58 @@ class NoticePollerTest extends TestCluster {
 
     @Test
     void readsOnlyAzureEventsThatEndThisMachine() throws IOException {
-        NoticePoller poller = new NoticePoller(CloudProvider.AZURE, mockUri, DEFAULT_DURATION);
+        String time = formatAzureTime(Duration.ofMinutes(5));
+        assertThat(pollAzureEvents(formatAzureEvent("Preempt", "vm_10", time))).isEmpty();
+        assertThat(pollAzureEvents(formatAzureEvent("Freeze", "vm_1", time))).isEmpty();
+        assertThat(
+                        pollAzureEvents(formatAzureEvent("Preempt", "vm_1", time))
+                                .orElseThrow()
+                                .toSeconds())
+                .isBetween(240L, 300L);
+        assertThat(pollAzureEvents(formatAzureEvent("Preempt", "vm_1", "")))
+                .contains(DEFAULT_DURATION);
+    }
+
+    @Test
+    void ignoresAzureRestartThatIsDaysAheadOrHasStarted() throws IOException {
+        String time = formatAzureTime(Duration.ofDays(7));
+        assertThat(pollAzureEvents(formatAzureEvent("Redeploy", "vm_1", time))).isEmpty();
+        assertThat(pollAzureEvents(formatAzureEvent("Reboot", "vm_1", ""))).isEmpty();
+    }
+
+    @Test
+    void selectsEarliestAzureEvent() throws IOException {
+        String reboot = formatAzureEvent("Reboot", "vm_1", formatAzureTime(Duration.ofMinutes(14)));
+        assertThat(pollAzureEvents(reboot).orElseThrow().toMinutes()).isBetween(12L, 14L);
+        assertThat(pollAzureEvents(reboot, formatAzureEvent("Preempt", "vm_1", "")))
+                .contains(DEFAULT_DURATION);
+    }
+
+    private Optional<Duration> pollAzureEvents(String... events) throws IOException {
         acceptedHeaders = Map.of("GET", "Metadata: true");
         documentsByRequest.put(
                 "GET /metadata/instance/compute/name?api-version=2021-02-01&format=text", "vm_1");
-        String time =
-                DateTimeFormatter.RFC_1123_DATE_TIME.format(
-                        Instant.now().plusSeconds(300).atOffset(ZoneOffset.UTC));
-        setAzureEvent("Preempt", "vm_10", time);
-        assertThat(poller.pollNotice()).isEmpty();
-        setAzureEvent("Freeze", "vm_1", time);
-        assertThat(poller.pollNotice()).isEmpty();
-        setAzureEvent("Preempt", "vm_1", time);
-        assertThat(poller.pollNotice().orElseThrow().toSeconds()).isBetween(240L, 300L);
-        setAzureEvent("Preempt", "vm_1", "");
-        assertThat(poller.pollNotice()).contains(DEFAULT_DURATION);
-    }
-
-    private void setAzureEvent(String type, String machineName, String notBefore) {
         documentsByRequest.put(
                 AZURE_EVENTS,
+                "{\"DocumentIncarnation\": 2, \"Events\": [" + String.join(",", events) + "]}");
+        return new NoticePoller(CloudProvider.AZURE, mockUri, DEFAULT_DURATION).pollNotice();
+    }
+
+    /** An event that has started has an empty {@code notBefore}. */
+    private static String formatAzureEvent(String type, String machineName, String notBefore) {
+        return """
+                {"EventType": "%s", "EventStatus": "%s", "Resources": ["%s"], "NotBefore": "%s"}
                 """
-                {"DocumentIncarnation": 2, "Events": [
-                  {"EventType": "%s", "Resources": ["%s"], "NotBefore": "%s"}]}
-                """
-                        .formatted(type, machineName, notBefore));
+                .formatted(
+                        type,
+                        notBefore.isEmpty() ? "Started" : "Scheduled",
+                        machineName,
+                        notBefore);
+    }
+
+    private static String formatAzureTime(Duration delay) {
+        return DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                Instant.now().plus(delay).atOffset(ZoneOffset.UTC));
     }
 
     @Test
