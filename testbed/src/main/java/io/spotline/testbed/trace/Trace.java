@@ -6,8 +6,6 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -19,7 +17,7 @@ public record Trace(List<TraceEvent> events) {
     /** No faults and no prices. */
     public static final Trace EMPTY = new Trace(List.of());
 
-    private static final String HEADER = "time_s,event,target,value";
+    static final String HEADER = "time_s,event,target,value";
 
     public Trace {
         events = List.copyOf(events);
@@ -32,31 +30,7 @@ public record Trace(List<TraceEvent> events) {
     }
 
     static Trace parseTrace(String text, String sourceName) {
-        List<String> lines = text.replaceFirst("^\\uFEFF", "").lines().toList();
-        if (lines.isEmpty() || !lines.getFirst().strip().equals(HEADER)) {
-            throw new IllegalArgumentException(
-                    sourceName + ", line 1: expected the header '" + HEADER + "'");
-        }
-        List<TraceEvent> events = new ArrayList<>();
-        for (int lineIndex = 1; lineIndex < lines.size(); lineIndex++) {
-            if (lines.get(lineIndex).isBlank()) {
-                continue;
-            }
-            try {
-                TraceEvent event = parseEvent(lines.get(lineIndex));
-                if (!events.isEmpty() && event.timeSeconds() < events.getLast().timeSeconds()) {
-                    throw new IllegalArgumentException(
-                            "time_s=%s precedes the previous row's %s; sort the rows by time_s"
-                                    .formatted(
-                                            event.timeSeconds(), events.getLast().timeSeconds()));
-                }
-                events.add(event);
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException(
-                        sourceName + ", line " + (lineIndex + 1) + ": " + e.getMessage(), e);
-            }
-        }
-        return new Trace(events);
+        return new Trace(TraceParser.parseEvents(text, sourceName));
     }
 
     public void writeTrace(Appendable output) throws IOException {
@@ -105,49 +79,6 @@ public record Trace(List<TraceEvent> events) {
 
     private Trace mapEvents(UnaryOperator<TraceEvent> function) {
         return new Trace(events.stream().map(function).toList());
-    }
-
-    private static TraceEvent parseEvent(String line) {
-        String[] fields = line.strip().split("\\s*,\\s*", -1);
-        if (fields.length != 4) {
-            throw new IllegalArgumentException(
-                    "expected 4 fields (" + HEADER + "), found " + fields.length);
-        }
-        Kind kind = parseKind(fields[1]);
-        int target = kind.hasTarget() ? parseTarget(fields[2]) : 0;
-        if (kind == Kind.PRICE && target >= POOL_COUNT) {
-            throw new IllegalArgumentException(
-                    "target=" + target + " is not a pool; expected 0 to " + (POOL_COUNT - 1));
-        }
-        double value = kind.hasValue() ? parseNumber("value", fields[3]) : 0;
-        return new TraceEvent(parseNumber("time_s", fields[0]), kind, target, value);
-    }
-
-    private static Kind parseKind(String name) {
-        for (Kind kind : Kind.values()) {
-            if (kind.getName().equals(name)) {
-                return kind;
-            }
-        }
-        throw new IllegalArgumentException(
-                "unknown event '%s'; expected one of %s"
-                        .formatted(name, Arrays.stream(Kind.values()).map(Kind::getName).toList()));
-    }
-
-    private static int parseTarget(String text) {
-        if (!text.matches("\\d{1,9}")) {
-            throw new IllegalArgumentException(
-                    "target='" + text + "' is not a non-negative integer");
-        }
-        return Integer.parseInt(text);
-    }
-
-    private static double parseNumber(String columnName, String text) {
-        if (!text.matches("(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,2})?")) {
-            throw new IllegalArgumentException(
-                    columnName + "='" + text + "' is not a non-negative number");
-        }
-        return Double.parseDouble(text);
     }
 
     private static String formatNumber(double value) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceTest {
     private static final String HEADER = "time_s,event,target,value";
@@ -20,6 +21,26 @@ class TraceTest {
                 .containsExactly(
                         new TraceEvent(1.5, Kind.REVOKE, 3, 30),
                         new TraceEvent(9, Kind.KILL_LEADER, 0, 300));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"time_s\",\"event\",\"target\",\"value\"\n\"1.5\",\"revoke\",\"3\",\"30\"",
+                ",time_s,event,target,value\n0,1.5,revoke,3.0,30.0\n,,,,",
+                "Event, Time_S, Target, Value, Note\nrevoke, 1.5, 3, 30,\"zone a, rack 2\""
+            })
+    void acceptsFilesSavedBySpreadsheetsAndDataFrames(String text) {
+        assertThat(Trace.parseTrace(text, "night.csv").events())
+                .containsExactly(new TraceEvent(1.5, Kind.REVOKE, 3, 30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "time_s;event;target;value", HEADER + ",value", "\"" + HEADER})
+    void rejectsFileWithoutUnambiguousHeader(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Trace.parseTrace(text, "night.csv"))
+                .withMessageContainingAll("night.csv", "line 1");
     }
 
     @ParameterizedTest
