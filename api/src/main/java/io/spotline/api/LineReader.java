@@ -159,6 +159,13 @@ public final class LineReader implements Closeable {
                                 == lineEnd);
     }
 
+    /** Removes the spaces at the end of the current line. */
+    public void stripTrailingSpaces() {
+        while (lineEnd > lineStart && buffer[lineEnd - 1] == ' ') {
+            lineEnd--;
+        }
+    }
+
     public boolean startsWith(char asciiCharacter) {
         return lineEnd > lineStart && buffer[lineStart] == asciiCharacter;
     }

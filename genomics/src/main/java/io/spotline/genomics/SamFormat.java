@@ -11,6 +11,12 @@ public final class SamFormat extends TabularFormat<SamRecord> {
         super(SamRecord.class, MANDATORY_COLUMN_COUNT, MANDATORY_COLUMN_COUNT + 1);
     }
 
+    /** A string tag can end with a space. */
+    @Override
+    boolean keepsTrailingSpaces() {
+        return true;
+    }
+
     @Override
     boolean isHeaderLine(LineReader lines) {
         return lines.startsWith('@');

@@ -25,6 +25,11 @@ abstract class TabularFormat<T> implements InputFormat<T> {
 
     abstract T parseRecord(TabFields fields, int fieldCount);
 
+    /** Returns whether spaces at the end of a line belong to the last value. */
+    boolean keepsTrailingSpaces() {
+        return false;
+    }
+
     @Override
     public final Class<T> getRecordType() {
         return recordType;
@@ -48,6 +53,9 @@ abstract class TabularFormat<T> implements InputFormat<T> {
             while (lines.readNonBlankLine()) {
                 if (isHeaderLine(lines)) {
                     continue;
+                }
+                if (!keepsTrailingSpaces()) {
+                    lines.stripTrailingSpaces();
                 }
                 int fieldCount = fields.splitLine(maxFieldCount);
                 if (fieldCount < minCount || fieldCount > maxCount) {

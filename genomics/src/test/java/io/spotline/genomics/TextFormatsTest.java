@@ -146,6 +146,15 @@ class TextFormatsTest {
     }
 
     @Test
+    void ignoresTrailingSpacesInBedAndVcf() throws IOException {
+        assertThat(readRecords(new BedFormat(), "chr1\t1\t2\tg h\t0\t+  \r\n", WHOLE_FILE))
+                .containsExactly(new BedRecord("chr1", 1, 2, "g h", "0", "+", null));
+        String vcf = VCF_HEADER + "1\t5\t.\tA\tC\t.\t.\t.\tGT\t0/0\t0/1 \n";
+        assertThat(readRecords(new VcfFormat(), vcf, WHOLE_FILE).getFirst().samples())
+                .containsExactly("0/0", "0/1");
+    }
+
+    @Test
     void readsFastqRecordLongerThanSplits() throws IOException {
         String record = "@r\n" + "A".repeat(200_000) + "\n+\n" + "@".repeat(200_000) + "\n";
 

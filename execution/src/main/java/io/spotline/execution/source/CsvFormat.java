@@ -79,6 +79,10 @@ public final class CsvFormat<T> implements InputFormat<T> {
         int columnCount = row.values.size();
         int[] fieldIndexes = parser.findFieldIndexes(row.values);
         while (row.readRow()) {
+            // Spreadsheets save an empty row as separators alone.
+            if (row.values.getFirst().isEmpty() && row.values.stream().allMatch(String::isEmpty)) {
+                continue;
+            }
             if (row.values.size() != columnCount) {
                 if (row.values.size() == 1 && row.values.getFirst().isBlank()) {
                     continue;

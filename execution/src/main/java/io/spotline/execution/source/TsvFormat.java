@@ -57,6 +57,10 @@ public final class TsvFormat<T> implements InputFormat<T> {
             TabFields fields = new TabFields(lines);
             while (lines.readNonBlankLine()) {
                 int fieldCount = fields.splitLine();
+                boolean hasOnlyTabs = lines.getLength() == fieldCount - 1;
+                if (hasHeader && hasOnlyTabs) {
+                    continue;
+                }
                 if (fieldCount != columnNames.size()) {
                     throw lines.createException(
                             "found %d tab-separated columns, expected %d: %.500s"

@@ -43,6 +43,18 @@ class TableFormatsTest {
     }
 
     @Test
+    void skipsRowsOfOnlySeparatorsBelowHeader() throws IOException {
+        String text = "name,sample_id\n,\n,1\n,\n";
+
+        assertThat(new InMemoryObject(text).readRecords(new CsvFormat<>(Sample.class, ',')))
+                .containsExactly(new Sample(1, null));
+        assertThat(
+                        new InMemoryObject(text.replace(',', '\t'))
+                                .readRecords(TsvFormat.createHeaderFormat(Sample.class)))
+                .containsExactly(new Sample(1, null));
+    }
+
+    @Test
     void readsHeaderAndRowsAtEverySplitSize() throws IOException {
         String text = "\uFEFFName\tunused\tSample ID\r\nx\t\t1\r\n\r\n.\t\t2\r\n\t\t3\r\n\r\n";
 
