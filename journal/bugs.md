@@ -31,3 +31,7 @@ Each row is a fault that was found after the code was first written, with its ca
 | A coordinator that was killed after a full disk exited at every start (found by review). | The failed write had emptied `raft-meta`, and storage that could not be opened was repaired only within one process. | It is repaired at the first start too. | `RaftStorageFaultTest.replacesMemberWithEmptyVoteFile` |
 | Checkpoint objects of no job stayed in the store (seed 100 at the first self-repair build). | A job ran before its submission was in the decision log. A recovery dropped it, so no leader knew what to delete. | The scheduler receives a submission only once it is logged. | `ApiTest.startsNoJobBeforeItsSubmissionIsLogged` |
 | A failed write of a snapshot or the identity file replaced the old file (found by review). | Ratis's atomic stream renames on close. | The write is aborted. | `DurableFilesTest.keepsOldFileWhenWriteFails` |
+| An S3 reply with status 200 and an empty body counted as a completed upload or an empty listing (found by comparing with AWS's API model; reproduced with a mock). | The SDK returns a result with null fields. | The request is retried without an `ETag` or `IsTruncated`. `ServiceUnavailable` and `NoSuchUpload` inside a status 200 are handled like their statuses. | `S3ReplyTest` |
+| On Azure, a worker would drain for an event days ahead, or for the reboot that had just ended (found by reading Azure's documentation). | The first listed event counted, whatever its time and status. | The earliest event within 15 minutes counts, and a started restart does not. | `NoticePollerTest.ignoresAzureRestartThatIsDaysAheadOrHasStarted` |
+| A trailing space in BED or VCF gave the strand `"+ "` or the genotype `"0/1 "`. | The last column ended at the line's end. | The spaces are removed. | `TextFormatsTest.ignoresTrailingSpacesInBedAndVcf` |
+| A one-core worker waited 180 s at its first start, and a copied ahead-of-time cache was discarded. | Every cluster command ran the training first, and validity depended on the JDK's file time. | Workers and coordinators never train; `create-cache` does. Validity is a fingerprint. | `AotCacheIT` |

@@ -28,6 +28,25 @@ probably because a linked cache loads all its classes at the start.
 
 Creating the cache took 36 s and 50 s in two runs on two shared cores, the largest part of a first `demo` (120 s in both).
 
+### On other machines
+
+On a one-core VM, a worker's first start spent 180 s in the training run, hit its timeout and continued without a cache. Measured
+once on one core of a loaded host, the run takes 111 s and 109 CPU-seconds, so it was slow, not stuck.
+
+| option | result |
+| --- | --- |
+| A shorter training run | Not tried: it would weaken the method profiles, and a worker would still wait. |
+| Training in the background | Not tried: it takes the core from the first tasks, and a spot machine rarely starts a second worker. |
+| **Only local clusters and `create-cache` train, with a timeout of 900 s** | A worker never waits. |
+
+A copied cache was discarded by the launcher, not by the JVM: the launcher compared it with the time of the JDK's `lib/modules`,
+which HotSpot's `aotClassLocation.cpp` exempts from its check. The JVM does compare each jar's size and time for equality, which
+"newer than" did not capture. The launcher now stores those and the JDK's `release` file as a fingerprint.
+
+The cache also held 781 call adapters as machine code. JDK 25 loads them without comparing CPU features, and
+adoptium/adoptium-support issue 1507 reports SIGILL from a cache that was trained with AVX-512. Spot fleets mix CPU models, so
+`AOTAdapterCaching` is off. The crash was not reproduced here, and the cost of generating the adapters was not measured.
+
 ## Ending processes
 
 A shutdown hook does not run after SIGKILL, and a child that watches its parent cannot do so while it is paused. So one shell

@@ -123,14 +123,9 @@ class Workload:
 
     def create_aot_cache(self) -> None:
         """Let the launcher create its cache now, instead of during a run."""
-        command = [
-            self.launcher,
-            "cluster",
-            "status",
-            "--cluster",
-            str(self.directory / "absent"),
-        ]
-        subprocess.run(command, capture_output=True, check=False)
+        subprocess.run(
+            [self.launcher, "create-cache"], capture_output=True, check=False
+        )
 
     def capture_requests(self) -> None:
         """Obtain each job's graph from `spotline submit`, so that runs need no client JVM."""

@@ -18,6 +18,7 @@ import java.util.Map;
 final class Launcher {
     private final Path directory;
     private final Map<String, String> environment = new HashMap<>();
+    private Path script = Installation.getLauncher();
 
     record Result(int exitCode, String output, String errors) {
         Result expectExitCode(int expected) {
@@ -56,13 +57,18 @@ final class Launcher {
         this(directory, directory.resolve("cluster"));
     }
 
+    Launcher setScript(Path newScript) {
+        script = newScript;
+        return this;
+    }
+
     Launcher setVariable(String name, String value) {
         environment.put(name, value);
         return this;
     }
 
     RunningCommand startCommand(Object... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(Installation.getLauncher().toString()));
+        List<String> command = new ArrayList<>(List.of(script.toString()));
         Arrays.stream(arguments).map(Object::toString).forEach(command::add);
         Path outputFile = Files.createTempFile(directory, "stdout", null);
         Path errorFile = Files.createTempFile(directory, "stderr", null);

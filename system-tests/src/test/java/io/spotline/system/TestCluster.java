@@ -43,6 +43,7 @@ final class TestCluster implements AutoCloseable {
         this.directory = directory;
         controlDirectory = Files.createDirectory(directory.resolve("control"));
         jobsJar = TestFiles.createJobsJar(directory);
+        new Launcher(directory).checkCommand("create-cache");
         ClusterConfig config =
                 new ClusterConfig().setWorkerSlots(0, WORKER_COUNT).addWorkerArgument("--cores=2");
         (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))

@@ -35,6 +35,7 @@ public final class SpotlineCommand {
                     GetCommand.class,
                     PutCommand.class,
                     CredentialsCommand.class,
+                    CreateCacheCommand.class,
                     CoordinatorCommand.class,
                     WorkerCommand.class,
                     StoreCommand.class,

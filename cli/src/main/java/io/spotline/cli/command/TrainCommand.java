@@ -45,7 +45,7 @@ final class TrainCommand implements Callable<Integer> {
     private static final int FILE_COUNT = 4;
     private static final int LINE_COUNT = 20_000;
     private static final int ORDER_COUNT = 400_000;
-    private static final String WORKER_TIMEOUT_SECONDS = "180";
+    private static final String WORKER_TIMEOUT_SECONDS = "900";
     // Whatever C2 compiles in training, every worker compiles on first use. These thresholds
     // restrict that to the data path.
     private static final String RECORDING_JVM_OPTIONS =

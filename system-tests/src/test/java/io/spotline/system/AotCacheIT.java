@@ -1,0 +1,67 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.cli.cluster.Installation;
+import io.spotline.system.Launcher.Result;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The launcher's use of the ahead-of-time cache, in a copy of the installation. */
+class AotCacheIT {
+    private static final String NO_CACHE_MESSAGE = "without the ahead-of-time cache";
+    private static final Path HOME = Installation.getLauncher().getParent().getParent();
+
+    @TempDir private Path directory;
+    private Launcher launcher;
+
+    @BeforeEach
+    void copyInstallation() throws Exception {
+        copyWithTimes(HOME.resolve("bin"));
+        copyWithTimes(HOME.resolve("lib"));
+        launcher = new Launcher(directory).setScript(directory.resolve("bin/spotline"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker", "coordinator"})
+    void serviceStartsWithoutTrainingRun(String command) throws Exception {
+        assertThat(startJvm(command).errors()).contains(NO_CACHE_MESSAGE);
+        assertThat(directory.resolve("cache")).doesNotExist();
+    }
+
+    @Test
+    void copiedCacheOlderThanJdkIsUsedUntilJarChanges() throws Exception {
+        new Launcher(directory).checkCommand("create-cache");
+        copyWithTimes(HOME.resolve("cache"));
+        for (Path file : TestFiles.listFiles(directory.resolve("cache"))) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+        }
+
+        launcher.setVariable("SPOTLINE_JVM_OPTIONS", "-XX:AOTMode=on -Xlog:aot*=info");
+        assertThat(startJvm("worker").output())
+                .contains(directory.resolve("cache/worker.aot").toString())
+                .doesNotContain("AOT code entries");
+
+        Files.setLastModifiedTime(
+                directory.resolve("lib/spotline.jar"), FileTime.from(Instant.EPOCH));
+        launcher.setVariable("SPOTLINE_JVM_OPTIONS", "");
+        assertThat(startJvm("worker").errors()).contains(NO_CACHE_MESSAGE);
+    }
+
+    private Result startJvm(String command) throws Exception {
+        return launcher.checkCommand(command, "--version");
+    }
+
+    private void copyWithTimes(Path source) throws Exception {
+        ProcessBuilder builder =
+                new ProcessBuilder("cp", "-a", source.toString(), directory.toString());
+        assertThat(builder.start().waitFor()).isZero();
+    }
+}
