@@ -35,3 +35,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | On Azure, a worker would drain for an event days ahead, or for the reboot that had just ended (found by reading Azure's documentation). | The first listed event counted, whatever its time and status. | The earliest event within 15 minutes counts, and a started restart does not. | `NoticePollerTest.ignoresAzureRestartThatIsDaysAheadOrHasStarted` |
 | A trailing space in BED or VCF gave the strand `"+ "` or the genotype `"0/1 "`. | The last column ended at the line's end. | The spaces are removed. | `TextFormatsTest.ignoresTrailingSpacesInBedAndVcf` |
 | A one-core worker waited 180 s at its first start, and a copied ahead-of-time cache was discarded. | Every cluster command ran the training first, and validity depended on the JDK's file time. | Workers and coordinators never train; `create-cache` does. Validity is a fingerprint. | `AotCacheIT` |
+| A quoted TSV file with only string columns was read with the quotes in its values. | Header names match regardless of punctuation. | A quoted header is rejected, and the message names `readCsv`. | `TableFormatsTest.rejectsQuotedTsvHeader` |

@@ -81,6 +81,12 @@ public final class TsvFormat<T> implements InputFormat<T> {
         if (!lines.readLine()) {
             throw new MalformedRecordException("the file is empty, expected a header");
         }
-        return List.of(lines.decodeLine().split("\t", -1));
+        List<String> names = List.of(lines.decodeLine().split("\t", -1));
+        // Quoted names would match their components, and the values would keep their quotes.
+        if (names.stream().allMatch(name -> name.startsWith("\"") && name.endsWith("\""))) {
+            throw lines.createException(
+                    "the column names are quoted; read the file with readCsv(glob, type, '\\t')");
+        }
+        return names;
     }
 }

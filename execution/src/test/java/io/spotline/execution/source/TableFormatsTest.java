@@ -55,6 +55,15 @@ class TableFormatsTest {
     }
 
     @Test
+    void rejectsQuotedTsvHeader() {
+        InMemoryObject object = new InMemoryObject("\"sample_id\"\t\"name\"\n1\t\"x\"\n");
+
+        assertThatThrownBy(() -> object.readRecords(TsvFormat.createHeaderFormat(Sample.class)))
+                .isInstanceOf(MalformedRecordException.class)
+                .hasMessageContaining("readCsv");
+    }
+
+    @Test
     void readsHeaderAndRowsAtEverySplitSize() throws IOException {
         String text = "\uFEFFName\tunused\tSample ID\r\nx\t\t1\r\n\r\n.\t\t2\r\n\t\t3\r\n\r\n";
 
