@@ -99,7 +99,8 @@ final class Leader {
                         getState(),
                         clock,
                         appender,
-                        decisions);
+                        decisions,
+                        context.layout().storeUri());
         startLoop(newLoop);
         startTask(() -> GarbageCollector.runCollections(this, context));
         decisions.runWriter(() -> newLoop.postRecords(List.of()));

@@ -39,6 +39,7 @@ final class SchedulerLoop {
     private final Scheduler scheduler;
     private final SchedulerConfig config;
     private final MetadataState state;
+    private final String storeUri;
     private final long tenureId;
     private final LeaderClock clock;
     private final RecordAppender appender;
@@ -56,7 +57,9 @@ final class SchedulerLoop {
             MetadataState state,
             LeaderClock clock,
             RecordAppender appender,
-            DecisionWriter decisions) {
+            DecisionWriter decisions,
+            String storeUri) {
+        this.storeUri = storeUri;
         this.scheduler = scheduler;
         this.config = config;
         this.state = state;
@@ -156,7 +159,9 @@ final class SchedulerLoop {
             ControlConnection<LeaderMessage> connection, Registration registration) {
         long workerId = registration.getPeer().getWorkerId();
         LeaderMessage.Builder firstMessage =
-                LeaderMessage.newBuilder().setLeaderEpoch(config.leaderEpoch());
+                LeaderMessage.newBuilder()
+                        .setLeaderEpoch(config.leaderEpoch())
+                        .setStoreUri(storeUri);
         if (registration.getJobIdsCount() > 0
                 && !state.containsPosition(registration.getResolvedPosition())) {
             // A recovery or a quorum with outdated disks has lost digests from which the worker's

@@ -9,9 +9,11 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
+import io.spotline.storage.StorageUris;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.LocationTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /** Applies the leader's commands to this worker's jobs, tasks and transfers, on the worker loop. */
 public final class CommandDispatcher {
+    /** Running jobs are announced within this time after a registration. */
+    private static final Duration JOB_START_DELAY = Duration.ofMillis(50);
+
     private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
 
     private final TaskServices services;
@@ -59,6 +64,10 @@ public final class CommandDispatcher {
     }
 
     public void applyCommands(LeaderMessage message) {
+        if (!message.getStoreUri().isEmpty()) {
+            context.loop()
+                    .scheduleAction(JOB_START_DELAY, () -> preloadIfIdle(message.getStoreUri()));
+        }
         message.getEndedJobIdsList().forEach(this::endJob);
         message.getStartedJobsList().forEach(this::startJob);
         message.getLostWorkerIdsList().forEach(context.peers()::markPeerLost);
@@ -84,6 +93,13 @@ public final class CommandDispatcher {
             if (job != null) {
                 job.releaseInput(stage.getStageIndex());
             }
+        }
+    }
+
+    /** A worker with a job loads that first. */
+    private void preloadIfIdle(String storeUri) {
+        if (!hasJobs()) {
+            services.store().preloadClient(StorageUris.joinUri(storeUri, "probe"));
         }
     }
 
