@@ -1,0 +1,103 @@
+# Why bad nights cost more on local processes than in the full-size simulation
+
+## Problem
+
+The first time-scaled nights on 24 local workers cost 1.24x to 2.69x, where the targets are 1.05x to 1.15x, and the simulator
+underestimated them by 21% to 53% ([protection-policy.md](protection-policy.md)). The guess was that copies cost 6 to 10
+worker-seconds per GB on ext4, against the policy's 2.
+
+## Profile
+
+Measured with `perf` on 16 one-core workers and 18 cores of a busy VM, `large`, `calm`, 33 to 38 GB copied. Shares of all samples:
+
+| Threads | tmpfs | ext4 |
+| --- | --- | --- |
+| Task slots | 41% | 41% |
+| JIT compilers | 19% | 16% |
+| Writing and verifying copies, local reads | 9% | 8% |
+| Partition server | 9% | 7% |
+| Worker loop | 6% | 6% |
+
+That is about 2.7 CPU-seconds per copied GB: 0.8 for new page cache pages, 0.6 for the mapping and the checksums, and 1.2 for the
+socket. The guess about ext4 was wrong. Its writeback ran at 2 GB/s and cost little. What ext4 did add was a stall of 2.5 s, in which
+no stage started; the Raft log shared the disk with the workers, and its fsync is the suspect. Temporary clusters now keep that log
+in memory.
+
+The workers now report this CPU time. Under load they measured 2.7 to 3.7 s per GB, and 2 ms per file where 0.5 was assumed.
+
+The job writes 52 MB per CPU-second. One copy of everything therefore costs about 15% of it, against 1.3% in the full-size night.
+No time scale changes that ratio.
+
+## What the rest consists of
+
+With 3 s per GB, 1.2 s to start a replacement and 3 s of warm-up, the simulator gave figures like the real ones. Simulated, from the
+profile of a real run: 24 workers, S = 380, no history, mean of 16 seeds.
+
+| Variant | `calm` | `steady` | `peak` | `crash` |
+| --- | --- | --- | --- | --- |
+| As measured | 1.186 | 1.355 | 1.749 | 2.179 |
+| Replacements start at once and warm | 1.175 | 1.259 | 1.517 | 1.800 |
+| Copies take no CPU time | 1.036 | 1.116 | 1.324 | 1.716 |
+| Both | 1.028 | 1.035 | 1.087 | 1.465 |
+| Both, 1.2 GB/s of copies and 20 GB of disk per worker | 1.026 | 1.029 | 1.036 | 1.192 |
+| The same, with an election of 0.1 s instead of 0.7 s | 1.026 | 1.029 | 1.036 | 1.112 |
+
+So the targets need nearly free copies and replacements. Four times the input dilutes only the replacements: `peak` went from 1.653
+to 1.482 and `crash` from 2.057 to 1.740 (36 seeds, 2.5 s per GB).
+
+## Policy variants
+
+Simulated as above, with 2.5 s per GB and an election of 0.2 s; means over the four traces, 18 to 36 seeds, noise about 0.01.
+
+| Variant | No history | After 3 nights |
+| --- | --- | --- |
+| Before | 1.550 | 1.458 |
+| `copies-2` | 1.505 | |
+| At most 2 copies | 1.476 | |
+| At most 2 copies, fewer repairs | 1.457 | 1.444 |
+| **A stage's time in use follows its running consumers** | 1.541 | 1.454 |
+| **Repairs after bursts count toward a copy's cost** | 1.554 | |
+| **Another stage in use bounds the gain** | 1.549 | |
+| **These three** | 1.520 | |
+| The three, and **the remaining time follows the last 8 stages** | 1.520, from 1.529 on the same seeds | |
+| The three, with half the exposure, mean task times and half the repair gain | 1.503 | |
+| Copies protect only after a lag of 2, 4 times their CPU time | 1.557, 1.544 | 1.458, 1.463 |
+| Copies protect only after the stage's end | 1.550 | 1.466 |
+| Exposure limited to a half, a quarter of the remaining time | 1.539, 1.537 | |
+| Level time from the mean task | 1.555 | |
+| Exposure to single losses halved, doubled | 1.561, 1.558 | |
+| Idle slots always duplicate the tail | 1.556 | |
+
+At this cost per byte, more than two copies gain nothing even on `crash`, and the model still overrates them without history. A cap
+is no answer: at full size the stages with 9 or 10 copies are what makes `crash` cheap, and at 1.2 s per GB they already win here on
+`peak` (1.475 against 1.538). The bold changes are neutral at full size (`crash`, 16 seeds: 1.111 before, 1.114 with the first three).
+The 1.503 row changes constants that were tuned at full size, and was not taken.
+
+## Replacements
+
+Measured. On a free core a worker listens after 0.6 s and registers after 0.8 s. With every core busy it needs 1.5 s and 2.1 s, and
+ends its first task after 3 to 4 s. It then runs at 60% to 90% of an older worker's speed for about 8 s.
+
+| Change | Effect |
+| --- | --- |
+| **Building only the invoked command's parser** | picocli's classes are too old for the ahead-of-time cache. Its share of the start fell from about 0.45 s to 0.2 s. |
+| **Older workers duplicate a new worker's tasks; none goes to a worker that is still loading** | One `crash` night under other load: 1,108 billed worker-seconds without the second rule and 1,041 with it. That is within the noise. |
+| **The scan for stragglers no longer sleeps 500 ms in a stage without results** | Not measured alone. |
+| **An idle worker loads the S3 SDK** | Slots waiting at the job's start: 2.3% of the billed time before, 1.7% after. |
+| C1 thresholds 3 to 7 times higher | 180.0 against 180.6 CPU-seconds on six workers: C1 saved 2.6 s and the interpreter took them. |
+| The same, without the cache's method profiles | 210 against 189. |
+
+Billing used to start when the worker object was created, which left out most of the JVM's start. It now starts with the process.
+
+## Considered for the copy path, not built
+
+| Option | Estimated gain per GB | Why not |
+| --- | --- | --- |
+| `sendfile` | 0.5 s | Only without TLS. The socket would refer to pages that a recycled file may overwrite with valid blocks of another partition. |
+| Verifying chunks as they arrive | 0.4 s | A second implementation of the block check. |
+| Deleting surplus copies early, so that their files are recycled | 0.8 s on under half of the copies | Those copies halve the rebuild after a burst. |
+
+## Checkpoint traffic
+
+Files of 1 MB with 8 MiB in flight used 59% to 72% of the cap while a checkpoint was pending, so the window is now 32 MiB. Without
+history, the first checkpoint also measures the store. It needed 64 uploads (600 MB) to find a stage too large, and now needs 16.
