@@ -172,7 +172,11 @@ class Machine:
                 print(f"cannot write {key} to {endpoint}", file=sys.stderr)
 
     def wait_for_time(
-        self, event: str, interval_seconds: float, timeout_seconds: float, run_name: str = ""
+        self,
+        event: str,
+        interval_seconds: float,
+        timeout_seconds: float,
+        run_name: str = "",
     ) -> float:
         endpoint = self.endpoints[self.options.index % len(self.endpoints)]
         key = f"{run_name or self.options.name}/{event}"
