@@ -28,6 +28,9 @@ With `spotline load-test --stages 5 --tasks 9000 --kill-leader-at 3` (1,000 prot
 from SIGKILL to the first lease went from 2.98, 4.21 and 4.50 s to 1.22, 1.29 and 1.50 s, with no lease of an inherited result. In
 one run the scheduler started 0.26 s after the kill; the rest is 1,000 registrations in code that the follower has not yet compiled.
 
+The promise check passed 27 runs with these changes: 13 with the seeds' own faults, 8 with only coordinator kills, and 6 with only
+pauses and partitions. Those 6 had 42 tenures and no early election, at a load average above 30.
+
 ## Options
 
 | Question | Built | Not built, and why |
