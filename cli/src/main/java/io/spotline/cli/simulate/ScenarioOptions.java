@@ -28,6 +28,7 @@ final class ScenarioOptions {
     private static final FleetProfile FLEET = FleetProfile.FULL_SIZE;
     private static final ControlProfile CONTROL = ControlProfile.FULL_SIZE;
     private static final StoreProfile STORE = StoreProfile.SPLIT;
+    private static final double MIN_ELECTION_SECONDS = 0.15;
     private static final double MIN_QUANTUM_SECONDS = 0.001;
 
     @Option(
@@ -119,8 +120,9 @@ final class ScenarioOptions {
     @Option(
             names = "--election-delay",
             paramLabel = "DURATION",
-            description = "The time without a leader after its loss. Default: 1s.")
-    private Duration electionDelay = toDuration(CONTROL.electionSeconds());
+            description =
+                    "The time without a leader after its loss. Default: 1s, divided by the time scale, and at least 150ms.")
+    private @Nullable Duration electionDelay;
 
     @Option(
             names = "--commit-delay",
@@ -214,7 +216,10 @@ final class ScenarioOptions {
                                 : toSeconds(detectionDelay),
                         toSeconds(commitDelay),
                         CONTROL.decisionLogSeconds() / timeScale,
-                        toSeconds(electionDelay),
+                        electionDelay == null
+                                ? Math.max(
+                                        MIN_ELECTION_SECONDS, CONTROL.electionSeconds() / timeScale)
+                                : toSeconds(electionDelay),
                         CONTROL.registrationGraceSeconds());
         return Scenario.createBaseline(
                 job.scaleData(dataScale),

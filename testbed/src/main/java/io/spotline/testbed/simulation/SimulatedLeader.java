@@ -39,6 +39,7 @@ final class SimulatedLeader {
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final Deque<List<MetadataRecord>> uncommittedProposals = new ArrayDeque<>();
     private final List<Runnable> requestsAwaitingLeader = new ArrayList<>();
+    private final List<Long> exitedWorkerIds = new ArrayList<>();
     private @Nullable Scheduler scheduler;
     private long leaderEpoch;
     private long lastScheduleMicros;
@@ -88,6 +89,7 @@ final class SimulatedLeader {
         if (!cluster.store.isReachable()) {
             noteStoreReachability();
         }
+        exitedWorkerIds.forEach(workerId -> deliverEvent(new SchedulerEvent.WorkerLost(workerId)));
         requestsAwaitingLeader.forEach(Runnable::run);
         requestsAwaitingLeader.clear();
     }
@@ -108,6 +110,14 @@ final class SimulatedLeader {
         connections.values().forEach(connection -> connection.worker.handleClosure(connection));
         connections.clear();
         clock.scheduleAfter(cluster.control.electionSeconds(), this::electLeader);
+    }
+
+    /** Every coordinator has a standby connection to the worker, so a later leader knows too. */
+    void noteWorkerExit(long workerId) {
+        exitedWorkerIds.add(workerId);
+        if (!connections.containsKey(workerId)) {
+            deliverEvent(new SchedulerEvent.WorkerLost(workerId));
+        }
     }
 
     /** Commits a client's record as soon as there is a leader. */

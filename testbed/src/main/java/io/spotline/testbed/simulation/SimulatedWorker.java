@@ -149,6 +149,8 @@ final class SimulatedWorker {
         endJobs(_ -> true);
         unsentEvents.clear();
         closeAtLeaderAfter(detectionSeconds);
+        cluster.clock.scheduleAfter(
+                detectionSeconds, () -> cluster.leader.noteWorkerExit(workerId));
     }
 
     void receiveNotice(double noticeSeconds) {
