@@ -25,7 +25,12 @@ from promises.history import (
     Submission,
 )
 from promises.outputs import MANIFEST_NAME, OutputReader, list_files
-from promises.workload import CHANGED_INPUT_PATH, Workload, format_input_lines
+from promises.workload import (
+    CHANGED_INPUT_PATH,
+    DETERMINISTIC_JOB_KINDS,
+    Workload,
+    format_input_lines,
+)
 
 CLIENT_COUNT = 3
 WORKER_COUNT = 4
@@ -34,6 +39,8 @@ STORE_URI = "s3://cluster/state"
 # The length of the fault-free period after which an unfinished job is a violation.
 COMPLETION_TIMEOUT_SECONDS = 120
 CLEANUP_TIMEOUT_SECONDS = 20
+# Lower seeds keep the jobs with which they found the bugs in journal/promise-check.md.
+FIRST_SKEWED_JOIN_SEED = 2000
 POLICIES = (
     ("adaptive",) * 4
     + ("checkpoint-all",) * 4
@@ -216,8 +223,9 @@ class Clients:
         return state
 
     def choose_submission(self, generator: random.Random, key: str) -> Submission:
-        kinds = ["ordered", "chain", "nondeterministic", "throwing"]
-        kind = generator.choices(kinds, [6, 7, 3, 1])[0]
+        kinds = ["ordered", "chain", "nondeterministic", "throwing", "skewed_join"]
+        join_weight = 6 if self.seed >= FIRST_SKEWED_JOIN_SEED else 0
+        kind = generator.choices(kinds, [6, 7, 3, 1, join_weight])[0]
         if key == "client0-job1":
             kind = "changed_input"
         output_uri = f"s3://output/{key}"
@@ -325,7 +333,7 @@ class Clients:
         self.start_fault_free_period()
         api = self.create_api_client()
         expected_files = {}
-        for kind in ("ordered", "chain", "changed_input"):
+        for kind in DETERMINISTIC_JOB_KINDS:
             submission = Submission(
                 kind, kind, f"s3://output/{kind}", "lineage", 1, 0, time.time()
             )

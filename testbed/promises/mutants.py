@@ -110,8 +110,8 @@ MUTANTS = {
         "coordinator_kill",
     ),
     "stalls": Mutant(
-        "ClusterScheduler",
-        "Math.max(1, jobSetting > 0 ? jobSetting : config.minWorkerCount())",
+        "StallDetector",
+        "Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount)",
         "0",
         "worker_shortage",
     ),

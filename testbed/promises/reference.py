@@ -89,14 +89,46 @@ def are_sums_correct(lines: list[str]) -> bool:
     )
 
 
-def compare_ordered(outputs: Outputs) -> dict[str, bool]:
-    rows = generate_rows()
-    firsts = []
-    for key, group in group_rows(rows, lambda row: row.key % 101).items():
+def list_first_values_and_order_hashes(groups: dict[int, list[Row]]) -> list[str]:
+    lines = []
+    for key, group in groups.items():
         order_hash = 0
         for row in group:
             order_hash = (order_hash * 31 + row.id) % MODULUS
-        firsts.append(f"{key}\t{group[0].id}\t{order_hash}")
+        lines.append(f"{key}\t{group[0].id}\t{order_hash}")
+    return lines
+
+
+def compare_skewed_join(outputs: Outputs) -> dict[str, bool]:
+    """The results of a key are in left order, and those of a left row in right order."""
+    right_groups = group_rows(
+        [row for row in generate_rows() if row.id < 100], lambda row: row.id % 50
+    )
+    joined = [
+        left._replace(key=right.id)
+        for left in sorted(generate_rows())
+        for right in right_groups.get(left.id % 60 + 1 if left.id % 3 == 0 else 0, [])
+    ]
+    firsts = list_first_values_and_order_hashes(group_rows(joined, lambda row: row.key))
+    indexes = [int(line.split("\t", 1)[0]) for line in outputs["indexed"]]
+    lines = [line.split("\t", 1)[1] for line in outputs["indexed"]]
+
+    def get_join_key(line: str) -> int:
+        return int(line.split("\t")[1]) % 50
+
+    return {
+        "indexed": indexes == list(range(len(joined)))
+        and sorted(lines, key=get_join_key)
+        == sorted(format_lines(joined), key=get_join_key),
+        "firsts": sorted(outputs["firsts"]) == sorted(firsts),
+    }
+
+
+def compare_ordered(outputs: Outputs) -> dict[str, bool]:
+    rows = generate_rows()
+    firsts = list_first_values_and_order_hashes(
+        group_rows(rows, lambda row: row.key % 101)
+    )
     top = [
         row
         for group in group_rows(rows, lambda row: row.key % 1009).values()
@@ -135,6 +167,7 @@ def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
     """Return a description of each difference between `outputs` and the reference."""
     compare_outputs = {
         "ordered": compare_ordered,
+        "skewed_join": compare_skewed_join,
         "chain": compare_chain,
         "changed_input": compare_chain,
         "nondeterministic": compare_nondeterministic,

@@ -14,7 +14,8 @@ from promises.history import Json
 from promises.reference import generate_rows
 from promises.store_client import REGION, StoreClient
 
-JOB_KINDS = ("ordered", "chain", "nondeterministic", "throwing", "changed_input")
+DETERMINISTIC_JOB_KINDS = ("ordered", "skewed_join", "chain", "changed_input")
+JOB_KINDS = (*DETERMINISTIC_JOB_KINDS, "nondeterministic", "throwing")
 CHANGED_INPUT_PATH = "mutable/rows.tsv"
 
 

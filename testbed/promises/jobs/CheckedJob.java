@@ -39,6 +39,7 @@ public final class CheckedJob implements Job {
         String kind = pipeline.getArgument("kind");
         switch (kind) {
             case "ordered" -> defineOrdered(rows, log);
+            case "skewed_join" -> defineSkewedJoin(rows, log);
             case "chain", "changed_input" -> defineChain(rows, log);
             case "nondeterministic" -> defineNondeterministic(rows, log);
             case "throwing" -> defineThrowing(rows, log);
@@ -80,6 +81,24 @@ public final class CheckedJob implements Job {
             orderHash = (orderHash * 31 + row.id()) % MODULUS;
         }
         output.emit(key + "\t" + values.iterator().next().id() + "\t" + orderHash);
+    }
+
+    /** Left key 0 has two thirds of the rows, so the join divides it among several tasks. */
+    private static void defineSkewedJoin(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> left = log.addProbe(rows.sortByLong(Row::id), "left");
+        Dataset<Row> right = log.addProbe(rows.filter(row -> row.id() < 100), "right");
+        Dataset<Row> joined =
+                left.keyByLong(row -> row.id() % 3 == 0 ? row.id() % 60 + 1 : 0)
+                        .join(
+                                right.keyByLong(row -> row.id() % 50),
+                                Row.class,
+                                (leftRow, rightRow) -> leftRow.withKey(rightRow.id()));
+        Dataset<Row> probed = log.addProbe(joined, "skewed-join");
+        probed.mapWithIndex(String.class, (index, row) -> index + "\t" + row.formatLine())
+                .writeText("indexed", line -> line);
+        probed.keyByLong(Row::key)
+                .groupByKey(String.class, CheckedJob::emitFirstValueAndOrderHash)
+                .writeText("firsts", line -> line);
     }
 
     /** A long lineage with an early sink, a diamond and a broadcast. */
