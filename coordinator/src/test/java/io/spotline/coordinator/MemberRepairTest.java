@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -142,6 +143,43 @@ class MemberRepairTest {
                 () -> group.getHealth(follower).getCoordinatorId().matches("c\\d"));
         group.waitUntilAllMembersVote();
         assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void recoversGroupWhoseFirstLeaderNeverBecomesReady() throws Exception {
+        List.of(0, 1, 2).forEach(group::stopMember);
+        Coordinator.recoverGroup(group.getStoreUri());
+        for (int index = 0; index < 3; index++) {
+            group.wipeMember(index);
+        }
+        AtomicReference<String> firstGroupId = new AtomicReference<>("");
+        rejectAppends(
+                (_, request) -> {
+                    String groupId = request.getServerRequest().getRaftGroupId().toString();
+                    firstGroupId.compareAndSet("", groupId);
+                    return request.getEntriesCount() > 0 && firstGroupId.get().equals(groupId);
+                });
+        for (int index = 0; index < 3; index++) {
+            group.startMember(index);
+        }
+        waitUntil("two members know a leader", () -> countMembersWithOtherLeader() == 2);
+
+        Coordinator.recoverGroup(group.getStoreUri());
+
+        assertThat(group.listJobIds()).containsExactly(jobId);
+        assertThat(directory.resolve("store/groups").toFile().list())
+                .containsExactlyInAnyOrder("0", "1", "2");
+    }
+
+    private int countMembersWithOtherLeader() throws Exception {
+        int memberCount = 0;
+        for (int index = 0; index < 3; index++) {
+            if (group.knowsLeader(index, (index + 1) % 3)
+                    || group.knowsLeader(index, (index + 2) % 3)) {
+                memberCount++;
+            }
+        }
+        return memberCount;
     }
 
     /** Ratis ignores the vote of a member with an empty log. */
