@@ -26,7 +26,7 @@ Each row is a fault that was found after the code was first written, with its ca
 | A repaired checkpoint was not counted in the report (seed 200). | The count was only in the accounting record, which follows up to 1 s after the repair's record. | The count is at least the number of repair records. | `FailoverTest.countsRepair*` |
 | No leader after the coordinators' disks were full (seeds 214, 375), or a joining member never joined (290). | After one failed write Ratis fails every later write to its log, but its server keeps voting and replying. | A failed log restarts the server, once the disk has space. | `RaftStorageFaultTest.restartsRaftServers*`, `MemberRepairTest.admitsJoiningMemberWhoseLogHasFailed` |
 | A replacement was refused for as long as the group was busy (the endless reconfiguration of seed 290). | Ratis abandons a silent joining member only after a second without commits, and refuses other changes until then. | The leader pauses its commits for that check. | `MemberRepairTest.admitsMemberUnderLoad*` |
-| `coordinator recover` did not reach a group whose leader never became ready (seed 312), or a joining member (possibly seed 100, whose history was not kept). | A member that knew a leader left the search for a newer epoch to it. A joining member never forgets its leader. | A member that applies no new entries polls the group epoch. | `RaftStorageFaultTest.recoversWhenNoQuorum*`, `MemberRepairTest.recoversGroupWhileMemberIsJoining` |
+| `coordinator recover` did not reach a group whose leader never became ready (seed 312), or a joining member (possibly seed 100, whose history was not kept). | A member that knew a leader left the search for a newer epoch to it. A joining member never forgets its leader. | A member that applies no new entries polls the group epoch. | `MemberRepairTest.recoversGroupWhoseFirstLeader*`, `recoversGroupWhileMemberIsJoining` |
 | Two `follower`s elected no leader (found by `recoversWhenNoQuorumAcceptsTheLeadersLog`). | One had an empty log, and Ratis ignores such a vote. | That member is reported as `joining`. | `MemberRepairTest.reportsInitialMemberWithEmptyLogAsJoining` |
 | A coordinator that was killed after a full disk exited at every start (found by review). | The failed write had emptied `raft-meta`, and storage that could not be opened was repaired only within one process. | It is repaired at the first start too. | `RaftStorageFaultTest.replacesMemberWithEmptyVoteFile` |
 | Checkpoint objects of no job stayed in the store (seed 100 at the first self-repair build). | A job ran before its submission was in the decision log. A recovery dropped it, so no leader knew what to delete. | The scheduler receives a submission only once it is logged. | `ApiTest.startsNoJobBeforeItsSubmissionIsLogged` |

@@ -28,6 +28,7 @@ The first version discarded a disk only if the leader had seen a higher commit i
 replaced within 60 s; the cause was not isolated. Ratis prefers not to resend entries below a follower's match index, which can be above
 the commit index that the follower last reported. A restarted member is now confirmed only once it has the leader's commit index, and
 is discarded after 10 s without progress. That rule also caught a former leader whose committed entries the group had overwritten.
+The general rule under [Self-repair](#self-repair) has since replaced it.
 
 ## Failures on the way
 
@@ -55,16 +56,55 @@ the optimizing compiler did not shorten it.
 
 Until the replacement votes, a group of three cannot survive a second loss.
 
-## Open: groups that stay without a leader
+## Self-repair
 
-The promise check found three faults that are not fixed. None lost acknowledged data or gave a wrong output.
+The promise check found seven ways in which a member or the whole group stayed stuck (bugs 4 to 6, 12 to 14 and 17 of
+promise-check.md). None lost acknowledged data. The first three got a rule each, and the next runs found four more. Reading Ratis 3.3.1
+showed that the list would not end:
 
-| Seeds | Fault |
+| Behavior of Ratis | Effect |
 | --- | --- |
-| 214, 375 | After a full disk, a member's Raft log stays failed while the member still votes. With two or three such members no leader becomes ready. |
-| 290 | A joining member whose disk was full stays `joining`. |
-| 312 | `coordinator recover` does not reach running coordinators while the old group has no working leader. |
+| After one failed write the log fails all later ones, but the server keeps voting and replying. | Bugs 12 and 13. |
+| `AtomicFileOutputStream` renames after a failed write. | A full disk empties `raft-meta` and `raft-meta.conf`. |
+| A follower never truncates a committed entry, and a leader never resends an acknowledged one. | Outdated disks diverge permanently. |
+| A joining member has no election timer, so it keeps its leader's id forever. | It never looked for a new group epoch. This has the symptom and the faults of bug 17, whose history was not kept. |
+| The staging timeout is checked only when the joining member replies, or after a second without events. | Under load, a member that died while joining blocked every replacement: 60 s in the regression test, until its timeout. |
+| A candidate that knows of commits ignores the vote of an empty log. | Two `follower`s elected no leader. |
+| A candidate that cannot store its term ends its election thread. Closing waits forever if applying an entry fails meanwhile. | Read, not reproduced. |
 
-The branch `raft-storage-healing` (f4e8a37) restarts failed logs and keeps a checksummed copy of Ratis's configuration file. Three
-runs with full disks passed on it, but its own test `recoversWhenNoQuorumAcceptsTheLeadersLog` fails in one of two cases, so it is
-not merged.
+Bug 14 needed the first term of a group: members checked themselves against the leader only in later terms.
+
+| Option | Assessment |
+| --- | --- |
+| A rule per cause (f4e8a37) | Not merged: five counters and flags, and blind to a member that hears no leader. Its log failure hook, configuration copy and tests are kept. Its failing test was right: the guess about the empty log's vote was confirmed in the source. |
+| **One symptom: no newly applied entry** | Built. It tests the disk, the network, the leader and the state machine at once. An idle leader commits an empty fragment per second, which earlier builds also apply as nothing. Replayed entries do not count, or each restart would look like progress. |
+| A member that discarded its disk recovers the group after 15 s (07b1746) | Removed. One isolated member could fence a working group, and a kill lost the timer. Storage is now kept until its removal has committed. |
+| Learn the peers' health over Raft | Not built. A member whose server cannot start would look dead, and then nobody sees a quorum. |
+| Learn it from markers in the store | Not built. Markers need freshness, and a fully partitioned group would recover again and again. |
+| **Learn it from `GET /health`** | Built. One healthy peer vetoes a recovery, so a partial partition causes only restarts. |
+| End a stuck staging by stepping down | Not built. It costs a failover. |
+| **End it by pausing commits for 1.5 s** | Built. It depends on Ratis's event loop; `admitsMemberUnderLoadAfterItsPredecessorDiedWhileJoining` fails if that changes. The empty entries had made the fault likely in idle groups too, which a test's log showed. |
+
+Recovery is safe at any time, because every acknowledgement is in the decision log. A needless one costs a failover, and the partitions
+of workers whose digests were not yet logged. It is needless when a quorum's disks stay full, or take no write, for over 23 s.
+A member that kept its disk now also recovers a group whose majority lost theirs. Empty disks alone still wait for the command.
+
+The first version retried a failing start five times a second and replaced the member after 18 s. A corrupt segment in the middle of a
+log then wrote 300 KB of stack traces. Such a member is now replaced at once.
+
+The timeouts (3, 5, 15 and 20 s) were chosen to exceed a failover on a loaded machine, and were not tuned.
+
+Measured with `bin/check-promises run`, 40 s of faults per run, on a shared machine with a load average of up to 80:
+
+| Build | Seeds and faults | Failed |
+| --- | --- | --- |
+| Before | 100 to 107 with store kills, empty disks, recoveries and partitions; 701 to 712 as below | 0 of 20 |
+| First version | 89, 100, 176, 184, 214, 290, 312, 375 | 1 of 8: an unrelated leak of checkpoint objects (bugs.md) |
+| fc9f1c2 | 501 to 530: full, outdated, empty and corrupt disks, coordinator kills | 0 of 30 |
+| 7dbc24b | 601 to 616: full, outdated and empty disks, recoveries, partitions, protocol steps | 0 of 16 |
+| 0f6e1e4 | The eight seeds above, 247, 303 and 357; 701 to 720: the four disk faults and protocol steps | 0 of 31 |
+
+The earlier build passed too, so these runs show no regression rather than a fix. They exercised the restart of a failed log (10 times)
+and the replacement after a useless restart (9 times), but never the automatic recovery or the pause of commits. The evidence for the
+fixes is the tests: all seven of `MemberRepairTest` and four of the seven of `RaftStorageFaultTest` fail on the earlier build. The exit
+after a close that hangs has no test, and the wait for free space is covered only by these runs.
