@@ -20,6 +20,7 @@ Each row is a fault that was found after the code was first written, with its ca
 | An acknowledged job was unknown (seeds 135, 45, 50), or its report had no stages (56 and others). | While the store was unreachable, a new leader answered from a state that it had not compared with the decision log. | It answers 503 until then. | `ApiTest.publishesAfterStoreOutageAndRestart` |
 | A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
 | A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
+| A new leader repeated finished tasks of a worker that had just joined (simulated schedule 8001). | The worker got tasks before the record that lists it was committed, so the next leader did not wait for it. | A worker gets work only after that commit. | `FailoverTest.leasesNoTaskToAWorker*` |
 | A saved checkpoint was `pending` in the final report (seeds 5, 45). | It was saved between the report's creation and its commit. | The state machine corrects the report. | `MetadataStateTest.finalReportKeepsCheckpoint*` |
 | A final report showed a checkpoint as `saved` that the decision log lacked (seeds 9, 45, 124, 1005). | The job's end dropped its checkpoint records from the state before the next log entry was made from it. | They stay until the job is cleaned. While the end is not logged, replies show unlogged checkpoints as `pending`. | `MetadataStateTest.logsCheckpointsOfFinalReport*`, `CheckpointDecisionTest.hidesCheckpoint*` |
 | Finished tasks ran again after `coordinator recover` (`RecoveryIT`), and after a failover (seed 39, whose history was not kept). | A new leader waited for a *number* of workers, stored in the statistics record. An import of statistics, as in that test, set it to 0. A job that ended during the wait set it to the workers seen so far. A worker that registered twice, or was not yet counted, stood in for another. | A record of its own lists the workers' ids at every change, and never during the wait. | `FailoverTest.awaits*`, `countsRepeatedRegistrationOnce` |

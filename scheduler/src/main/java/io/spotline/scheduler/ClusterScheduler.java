@@ -11,11 +11,13 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link Scheduler}: routes events to its components and runs their passes. */
@@ -46,6 +48,10 @@ public final class ClusterScheduler implements Scheduler {
     private RevocationStatistics inheritedStatistics = RevocationStatistics.getDefaultInstance();
     private FleetChanged recordedFleet = FleetChanged.getDefaultInstance();
     private boolean hasFleetChanged = true;
+
+    /** For each proposed fleet record, the workers that wait for its commit. */
+    private final Queue<List<WorkerState>> uncommittedJoins = new ArrayDeque<>();
+
     private long nextHousekeepingMicros;
     private long nextRetryMicros;
     private long nextAccountingMicros;
@@ -118,8 +124,8 @@ public final class ClusterScheduler implements Scheduler {
         workerEvents.adoptInventory(worker, registration);
         if (grace == null) {
             subscribeAdoptedAttempts(worker);
-        } else {
-            grace.noteRegistration(worker.id, outbox.getNowMicros());
+        } else if (grace.noteRegistration(worker.id, outbox.getNowMicros())) {
+            fleet.markRecorded(worker);
         }
     }
 
@@ -177,6 +183,8 @@ public final class ClusterScheduler implements Scheduler {
             inheritedStatistics = record.getStatistics();
         } else if (record.hasFleetChanged() && !hasStarted) {
             recordedFleet = record.getFleetChanged();
+        } else if (record.hasFleetChanged()) {
+            uncommittedJoins.remove().forEach(fleet::markRecorded);
         } else if (job != null) {
             applyJobRecord(job, record);
         }
@@ -350,6 +358,8 @@ public final class ClusterScheduler implements Scheduler {
         FleetChanged.Builder record = FleetChanged.newBuilder();
         fleet.getWorkers().forEach(worker -> record.addWorkerIds(worker.id));
         recordedFleet = record.build();
+        uncommittedJoins.add(
+                fleet.getWorkers().stream().filter(worker -> !worker.isRecorded).toList());
         outbox.proposeRecord(0, MetadataRecord.newBuilder().setFleetChanged(recordedFleet));
     }
 

@@ -34,9 +34,13 @@ final class Fleet {
     WorkerState addWorker(Registration registration, long nowMicros) {
         WorkerState worker = new WorkerState(registration, registrationCount++, nowMicros);
         workersById.put(worker.id, worker);
-        workersByLoad.add(worker);
         slotCount += worker.slotCount;
         return worker;
+    }
+
+    void markRecorded(WorkerState worker) {
+        worker.isRecorded = true;
+        indexWorker(worker);
     }
 
     void removeWorker(WorkerState worker) {

@@ -36,16 +36,19 @@ final class RegistrationGrace {
         endMicros = nowMicros + config.registrationGraceMicros();
     }
 
-    void noteRegistration(long workerId, long nowMicros) {
-        if (awaitedWorkerIds.remove(workerId)) {
-            returnedWorkerCount++;
-            lastReturnMicros = nowMicros;
-            // A large fleet can need longer than the period to register.
-            endMicros =
-                    Math.max(
-                            endMicros,
-                            nowMicros + config.registrationGraceMicros() / EXTENSION_DIVISOR);
+    /** Returns whether the worker was awaited. */
+    boolean noteRegistration(long workerId, long nowMicros) {
+        if (!awaitedWorkerIds.remove(workerId)) {
+            return false;
         }
+        returnedWorkerCount++;
+        lastReturnMicros = nowMicros;
+        // A large fleet can need longer than the period to register.
+        endMicros =
+                Math.max(
+                        endMicros,
+                        nowMicros + config.registrationGraceMicros() / EXTENSION_DIVISOR);
+        return true;
     }
 
     void noteLoss(long workerId) {

@@ -181,6 +181,7 @@ final class TaskDispatcher {
         if ((choice == null || choice.load >= choice.slotCount) && stage.job.policy.makesCopies()) {
             for (WorkerState worker : fleet.getDrainingWorkers()) {
                 if (worker.load < worker.slotCount
+                        && worker.isRecorded
                         && !worker.isQuarantined
                         && worker.backoffEndMicros == 0
                         && canFinishTask(worker, stage, outbox.getNowMicros())) {

@@ -27,6 +27,10 @@ final class WorkerState {
     final Set<Partition> partitions = new LinkedHashSet<>();
 
     boolean isRegistered = true;
+
+    /** Whether a committed record lists the worker, so that the next leader would wait for it. */
+    boolean isRecorded;
+
     boolean isDraining;
 
     /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
@@ -75,7 +79,7 @@ final class WorkerState {
 
     /** Returns whether the worker is a sensible destination for data. */
     boolean acceptsData() {
-        return isRegistered && !isDraining && !isQuarantined && backoffEndMicros == 0;
+        return isRegistered && isRecorded && !isDraining && !isQuarantined && backoffEndMicros == 0;
     }
 
     void removeJob(JobRun job) {

@@ -69,6 +69,17 @@ class FailoverTest {
     }
 
     @Test
+    void leasesNoTaskToAWorkerThatTheNextLeaderWouldNotAwait() {
+        cluster.removeWorker(1);
+        cluster.removeWorker(2);
+        cluster.commitsRecords = false;
+
+        cluster.addWorker(3, 1);
+
+        assertThat(cluster.leases).isEmpty();
+    }
+
+    @Test
     void stopsWaitingForLostWorker() {
         cluster.replaceLeader();
         cluster.addWorker(1, 1);

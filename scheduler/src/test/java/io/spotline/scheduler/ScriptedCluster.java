@@ -44,6 +44,7 @@ final class ScriptedCluster {
     final Deque<Lease> leases = new ArrayDeque<>();
     final List<MetadataRecord> records = new ArrayList<>();
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
+    boolean commitsRecords = true;
     private long leaderEpoch = 1;
     private Scheduler scheduler = createScheduler();
     private long nowMicros = 1_000_000;
@@ -168,8 +169,10 @@ final class ScriptedCluster {
                 scheduler.handleEvent(nowMicros, event);
             }
             for (SchedulerCommand command : scheduler.schedule(nowMicros)) {
-                if (command
-                        instanceof SchedulerCommand.ProposeRecords(List<MetadataRecord> proposed)) {
+                if (commitsRecords
+                        && command
+                                instanceof
+                                SchedulerCommand.ProposeRecords(List<MetadataRecord> proposed)) {
                     records.addAll(proposed);
                     proposed.forEach(
                             record -> events.add(new SchedulerEvent.RecordCommitted(record)));
