@@ -102,7 +102,10 @@ class SpotlineCluster:
 
 
 @contextmanager
-def start_spotline(benchmark: Benchmark, fleet: Fleet) -> Iterator[SpotlineCluster]:
+def start_spotline(
+    benchmark: Benchmark, fleet: Fleet, *options: str
+) -> Iterator[SpotlineCluster]:
+    """options are those of `spotline cluster up`."""
     log_directory = benchmark.create_log_directory("spotline")
     with benchmark.create_data_directory() as data_directory:
         cluster = SpotlineCluster(
@@ -116,6 +119,7 @@ def start_spotline(benchmark: Benchmark, fleet: Fleet) -> Iterator[SpotlineClust
                 "up",
                 option,
                 *format_fleet_options(fleet),
+                *options,
                 check=True,
             )
             yield cluster
