@@ -37,6 +37,14 @@ import org.slf4j.LoggerFactory;
 public final class InputFetch {
     private static final Logger LOG = LoggerFactory.getLogger(InputFetch.class);
     private static final int MAX_REQUESTS_IN_FLIGHT = 64;
+
+    /**
+     * A reader that asked all holders at once would have the same depth in each holder's tree, and
+     * the earliest readers would relay everything. The limit grows with slices that are too small
+     * to be relayed.
+     */
+    private static final int INITIAL_BROADCAST_REQUEST_LIMIT = 6;
+
     private static final long ORDER_MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -54,12 +62,18 @@ public final class InputFetch {
     private final Map<Long, HolderQueue> queuesByWorkerId = new HashMap<>();
     private final Map<Long, HolderQueue> relayQueuesByWorkerId = new HashMap<>();
     private final Deque<HolderQueue> idleQueues = new ArrayDeque<>();
+
+    /** Idle queues whose slices other readers may be waiting for. They ignore the request limit. */
+    private final Deque<HolderQueue> offeredQueues = new ArrayDeque<>();
+
     private final List<Runnable> completionListeners = new ArrayList<>();
     private List<Slice> unassignedSlices = new ArrayList<>();
     private List<MemorySegment> segments = List.of();
     private @Nullable IOException failure;
     private int missingSliceCount;
+    private int requestLimit;
     private int requestsInFlight;
+    private int scheduledPollCount;
     private int referenceCount = 1;
     private int blockingCallCount;
     private boolean isRetryScheduled;
@@ -104,6 +118,7 @@ public final class InputFetch {
     private InputFetch(
             FetchContext context, LocationTable table, InputRange range, boolean isBroadcast) {
         this.isBroadcast = isBroadcast;
+        requestLimit = isBroadcast ? INITIAL_BROADCAST_REQUEST_LIMIT : MAX_REQUESTS_IN_FLIGHT;
         this.context = context;
         this.table = table;
         this.range = range;
@@ -189,7 +204,12 @@ public final class InputFetch {
     }
 
     private void continueFetch() {
-        while (!isFinished && requestsInFlight < MAX_REQUESTS_IN_FLIGHT && !idleQueues.isEmpty()) {
+        while (!isFinished && !offeredQueues.isEmpty()) {
+            offeredQueues.remove().sendRequest();
+        }
+        while (!isFinished
+                && requestsInFlight + scheduledPollCount < requestLimit
+                && !idleQueues.isEmpty()) {
             idleQueues.remove().sendRequest();
         }
         if (!isFinished && missingSliceCount == 0) {
@@ -255,7 +275,7 @@ public final class InputFetch {
                         queue ->
                                 (queue.holder.getWorkerId() ^ context.workerId())
                                         * ORDER_MULTIPLIER));
-        idleQueues.addAll(newQueues);
+        newQueues.forEach(HolderQueue::markIdle);
         if (!localSlices.isEmpty()) {
             readLocalSlices(localSlices);
         }
@@ -312,16 +332,18 @@ public final class InputFetch {
         if (queue == null) {
             queue = new HolderQueue(relay, true);
             relayQueuesByWorkerId.put(relay.getWorkerId(), queue);
-            idleQueues.add(queue);
+            offeredQueues.add(queue);
         }
         queue.queuedSlices.add(slice);
     }
 
     private void pollRelayLater(Slice slice, Peer relay) {
+        scheduledPollCount++;
         context.loop()
                 .scheduleAction(
                         RELAY_POLL_DELAY.multipliedBy(++slice.relayPollCount),
                         () -> {
+                            scheduledPollCount--;
                             assignToRelay(slice, relay);
                             continueFetch();
                         });
@@ -418,7 +440,7 @@ public final class InputFetch {
 
     private record Verification(@Nullable IOException failure) {}
 
-    /** The slices that one peer is to deliver. It is in {@code idleQueues} or has one request. */
+    /** The slices that one peer is to deliver. It is idle or has one request. */
     private final class HolderQueue implements ResponseHandler {
         final Peer holder;
         final boolean isRelay;
@@ -427,6 +449,10 @@ public final class InputFetch {
         HolderQueue(Peer holder, boolean isRelay) {
             this.holder = holder;
             this.isRelay = isRelay;
+        }
+
+        void markIdle() {
+            (queuedSlices.element().offer != null ? offeredQueues : idleQueues).add(this);
         }
 
         void sendRequest() {
@@ -525,7 +551,7 @@ public final class InputFetch {
             if (queuedSlices.isEmpty()) {
                 removeQueue();
             } else {
-                idleQueues.add(this);
+                markIdle();
             }
             if (unassignedSlices.size() > unassignedCount) {
                 resumeFetch();
@@ -539,6 +565,9 @@ public final class InputFetch {
             if (sliceBytes < 0) {
                 failSlice(slice);
                 return;
+            }
+            if (sliceBytes < BroadcastRelay.MIN_RELAYED_BYTES) {
+                requestLimit = Math.min(MAX_REQUESTS_IN_FLIGHT, requestLimit + 2);
             }
             if (slice.extent == null || slice.extent.length() != sliceBytes) {
                 slice.extent = buffer.allocateExtent(sliceBytes);
