@@ -21,7 +21,7 @@ final class ProtectionPlanner {
     private final Fleet fleet;
     private final RevocationEstimator estimator;
     private final StoreBandwidthEstimator bandwidth;
-    private final CopyCostEstimator copyCosts;
+    final CopyCostEstimator copyCosts;
     private final CopyPolicy copyPolicy;
     private final CheckpointPolicy checkpointPolicy;
     private final Outbox outbox;

@@ -32,7 +32,7 @@ final class SchedulerParts {
         checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
         planner =
                 new ProtectionPlanner(fleet, estimator, bandwidth, replicator, checkpoints, outbox);
-        dispatcher = new TaskDispatcher(fleet, attempts, outbox);
+        dispatcher = new TaskDispatcher(fleet, attempts, planner.copyCosts, outbox);
         speculator = new Speculator(fleet, attempts, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement);
         accountant = new Accountant(jobs, fleet, outbox);

@@ -111,10 +111,11 @@ final class Speculator {
     }
 
     /** A sink's attempt that has left its slot to upload is still load, so it is not a queue. */
-    private static boolean isQueued(Attempt attempt) {
+    private boolean isQueued(Attempt attempt) {
         return !attempt.hasStarted
                 && attempt.worker.load > attempt.worker.slotCount
-                && !attempt.partition.stage.usesStore();
+                && !attempt.partition.stage.usesStore()
+                && !attempt.partition.stage.localityDelay.isActive(outbox.getNowMicros());
     }
 
     private WarmUpState getWarmUpState(WorkerState worker, JobRun job) {

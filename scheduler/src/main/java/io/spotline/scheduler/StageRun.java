@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The state of one stage of a running job. */
 final class StageRun {
@@ -70,6 +71,7 @@ final class StageRun {
     final BitSet runnableRanks = new BitSet();
     final BitSet restorableIndexes = new BitSet();
     final Set<Attempt> attempts = new LinkedHashSet<>();
+    final LocalityDelay localityDelay = new LocalityDelay(this);
 
     // Protection.
     /** The number of consumer edges over which a rebuild could still read this stage. */
@@ -153,6 +155,13 @@ final class StageRun {
             }
         }
         return false;
+    }
+
+    double sumNarrowInputBytes() {
+        return IntStream.range(0, inputs.size())
+                .filter(this::isNarrowInput)
+                .mapToDouble(inputIndex -> inputs.get(inputIndex).estimateStoredBytes())
+                .sum();
     }
 
     double getMeanTaskMicros() {

@@ -30,9 +30,11 @@ final class TaskDispatcher {
 
     private final Fleet fleet;
     private final Attempts attempts;
+    private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
 
-    TaskDispatcher(Fleet fleet, Attempts attempts, Outbox outbox) {
+    TaskDispatcher(Fleet fleet, Attempts attempts, CopyCostEstimator copyCosts, Outbox outbox) {
+        this.copyCosts = copyCosts;
         this.fleet = fleet;
         this.attempts = attempts;
         this.outbox = outbox;
@@ -93,8 +95,15 @@ final class TaskDispatcher {
                     localTasksByStage.remove(current);
                     continue;
                 }
-                if (!current.isWideInputMissing()
-                        && !CheckpointPolicy.isWaitingForCheckpoint(current)) {
+                boolean isReady =
+                        !current.isWideInputMissing()
+                                && !CheckpointPolicy.isWaitingForCheckpoint(current);
+                if (isReady && current.localityDelay.isActive(outbox.getNowMicros())) {
+                    if (leaseLocalTask(current)) {
+                        runnableCount--;
+                        return true;
+                    }
+                } else if (isReady) {
                     // In a stage's last wave, a task that is queued on one worker would miss a slot
                     // that frees up earlier on another. But no slot frees up while another job
                     // keeps
@@ -121,17 +130,9 @@ final class TaskDispatcher {
         }
 
         private @Nullable Partition chooseTask(StageRun current, WorkerState worker) {
-            if (current.hasNarrowInput()) {
-                Deque<Partition> localTasks =
-                        localTasksByStage
-                                .computeIfAbsent(current, TaskDispatcher::groupTasksByHolder)
-                                .get(worker);
-                for (Partition task;
-                        localTasks != null && (task = localTasks.pollLast()) != null; ) {
-                    if (current.runnableRanks.get(task.rank) && !current.isInputMissing(task)) {
-                        return task;
-                    }
-                }
+            Partition localTask = current.hasNarrowInput() ? takeLocalTask(current, worker) : null;
+            if (localTask != null) {
+                return localTask;
             }
             for (int rank; (rank = current.runnableRanks.nextSetBit(nextRank)) >= 0; ) {
                 nextRank = rank + 1;
@@ -144,7 +145,45 @@ final class TaskDispatcher {
         }
     }
 
-    private static Map<WorkerState, Deque<Partition>> groupTasksByHolder(StageRun stage) {
+    /** Leases one task to the least loaded worker that holds its input and has room. */
+    private boolean leaseLocalTask(StageRun stage) {
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (worker.load >= getCapacity(worker, true)) {
+                return false;
+            }
+            Partition task =
+                    worker.getDiskShare() < FULL_DISK_SHARE ? takeLocalTask(stage, worker) : null;
+            if (task != null) {
+                attempts.leaseTask(task, worker);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a task whose input {@code worker} holds. The caller must lease it. */
+    private @Nullable Partition takeLocalTask(StageRun stage, WorkerState worker) {
+        Deque<Partition> localTasks =
+                localTasksByStage.computeIfAbsent(stage, this::groupTasksByHolder).get(worker);
+        for (Partition task; localTasks != null && (task = localTasks.pollLast()) != null; ) {
+            if (stage.runnableRanks.get(task.rank) && !stage.isInputMissing(task)) {
+                stage.localityDelay.recordLocalLease(outbox.getNowMicros());
+                return task;
+            }
+        }
+        return null;
+    }
+
+    private static int getCapacity(WorkerState worker, boolean allowsQueueing) {
+        return worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
+    }
+
+    private Map<WorkerState, Deque<Partition>> groupTasksByHolder(StageRun stage) {
+        stage.localityDelay.setTransferMicros(
+                1e6
+                        * copyCosts.estimateCost().secondsPerByte()
+                        * stage.sumNarrowInputBytes()
+                        / stage.partitions.size());
         Map<WorkerState, Deque<Partition>> tasksByHolder = new HashMap<>();
         stage.runnableRanks.stream()
                 .mapToObj(stage.partitionsByRank::get)
@@ -165,9 +204,8 @@ final class TaskDispatcher {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
-            int capacity =
-                    worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
-            if (worker.load >= capacity || skipCount++ == MAX_FULL_WORKER_SKIPS) {
+            if (worker.load >= getCapacity(worker, allowsQueueing)
+                    || skipCount++ == MAX_FULL_WORKER_SKIPS) {
                 break;
             }
             if (choice == null || worker.storedBytes < choice.storedBytes) {

@@ -46,6 +46,22 @@ class ClusterSchedulerTest {
     }
 
     @Test
+    void movesShortTasksWithLargeInputOnlyAfterTheHolderStalls() {
+        cluster.partitionBytes = 100_000_000;
+        cluster.addWorker(1, 1);
+        cluster.submitChain(3, 8, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        cluster.finishStagesBefore(1);
+        cluster.finishTask(1);
+
+        cluster.addWorker(2, 1);
+        cluster.finishTask(1);
+        assertThat(cluster.leases).extracting(ScriptedCluster.Lease::workerId).containsOnly(1L);
+
+        cluster.advanceTime(500_000);
+        assertThat(cluster.leases).extracting(ScriptedCluster.Lease::workerId).contains(2L);
+    }
+
+    @Test
     void billsAWorkerFromTheStartOfItsProcess() {
         cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.advanceTime(5_000_000);

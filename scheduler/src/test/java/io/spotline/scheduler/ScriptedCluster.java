@@ -45,6 +45,7 @@ final class ScriptedCluster {
     final List<MetadataRecord> records = new ArrayList<>();
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
+    long partitionBytes = 1000;
     private long leaderEpoch = 1;
     private Scheduler scheduler = createScheduler();
     private long nowMicros = 1_000_000;
@@ -136,7 +137,7 @@ final class ScriptedCluster {
                         .setDigest(digest)
                         .addAllHeavyBuckets(List.of(heavyBuckets))
                         .setRawBytes(1000)
-                        .setStoredBytes(1000)
+                        .setStoredBytes(partitionBytes)
                         .setComputeMicros(1000)
                         .setObjectId(lease.task().getAttemptId());
         WorkerEvent.Builder event =
