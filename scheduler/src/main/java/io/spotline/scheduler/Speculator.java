@@ -2,6 +2,7 @@ package io.spotline.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** Uses idle slots for second attempts of tasks that are slow or likely to be lost. */
@@ -14,6 +15,9 @@ final class Speculator {
 
     /** For this long after its start, a worker runs code that is not yet compiled. */
     private static final long WARM_UP_MICROS = 8_000_000;
+
+    /** Longer tasks hardly notice the warm-up. */
+    private static final long MAX_WARM_UP_TASK_MICROS = 2_000_000;
 
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
@@ -39,7 +43,7 @@ final class Speculator {
     /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
     void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
         long nowMicros = outbox.getNowMicros();
-        if (nowMicros < nextScanMicros || findIdleWorker(null) == null) {
+        if (nowMicros < nextScanMicros || !hasIdleSlot()) {
             return;
         }
         long intervalMicros =
@@ -77,7 +81,7 @@ final class Speculator {
                             || isDoomed(attempt, meanMicros)
                             || isStraggling(attempt, meanMicros)) {
                         urgentAttempts.add(attempt);
-                    } else if (getWarmUpState(attempt.worker, job) != WarmUpState.WARM) {
+                    } else if (getWarmUpState(attempt.worker, stage) != WarmUpState.WARM) {
                         coldAttempts.add(attempt);
                     } else if (isHedged) {
                         hedgedAttempts.add(attempt);
@@ -93,15 +97,13 @@ final class Speculator {
     }
 
     private void duplicateAttempt(Attempt attempt, boolean needsWarmerWorker) {
-        WorkerState worker = findIdleWorker(attempt.worker);
-        if (worker == null) {
-            return;
-        }
-        JobRun job = attempt.partition.stage.job;
-        WarmUpState state = getWarmUpState(worker, job);
-        if (state == WarmUpState.LOADING
+        StageRun stage = attempt.partition.stage;
+        WorkerState worker = findIdleWorker(attempt);
+        if (worker == null
                 || (needsWarmerWorker
-                        && state.compareTo(getWarmUpState(attempt.worker, job)) <= 0)) {
+                        && getWarmUpState(worker, stage)
+                                        .compareTo(getWarmUpState(attempt.worker, stage))
+                                <= 0)) {
             return;
         }
         attempts.leaseTask(attempt.partition, worker);
@@ -118,8 +120,9 @@ final class Speculator {
                 && !attempt.partition.stage.localityDelay.isActive(outbox.getNowMicros());
     }
 
-    private WarmUpState getWarmUpState(WorkerState worker, JobRun job) {
-        if (worker.startMicros <= job.submittedMicros
+    private WarmUpState getWarmUpState(WorkerState worker, StageRun stage) {
+        if (stage.getMeanTaskMicros() > MAX_WARM_UP_TASK_MICROS
+                || worker.startMicros <= stage.job.submittedMicros
                 || outbox.getNowMicros() >= worker.startMicros + WARM_UP_MICROS) {
             return WarmUpState.WARM;
         }
@@ -147,10 +150,19 @@ final class Speculator {
                         > STRAGGLER_FACTOR * expectedMicros + MIN_STRAGGLER_MICROS;
     }
 
-    private @Nullable WorkerState findIdleWorker(@Nullable WorkerState excluded) {
+    private boolean hasIdleSlot() {
+        NavigableSet<WorkerState> workers = fleet.getWorkersByLoad();
+        return !workers.isEmpty() && workers.first().load < workers.first().slotCount;
+    }
+
+    private @Nullable WorkerState findIdleWorker(Attempt attempt) {
         for (WorkerState worker : fleet.getWorkersByLoad()) {
-            if (worker != excluded) {
-                return worker.load < worker.slotCount ? worker : null;
+            if (worker.load >= worker.slotCount) {
+                return null;
+            }
+            if (worker != attempt.worker
+                    && getWarmUpState(worker, attempt.partition.stage) != WarmUpState.LOADING) {
+                return worker;
             }
         }
         return null;
