@@ -58,6 +58,11 @@ class RaftStorageFaultTest {
         group.startAllMembers();
 
         assertThat(group.listJobIds()).containsExactly(firstJobId);
+        // A replacement or a recovery would also return the job, without any restored file.
+        for (int index = 0; index < 3; index++) {
+            assertThat(group.getHealth(index).getCoordinatorId()).doesNotContain("-");
+        }
+        assertThat(directory.resolve("store/groups/1")).doesNotExist();
     }
 
     @Test
