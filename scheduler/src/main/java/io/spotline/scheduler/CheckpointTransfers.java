@@ -301,6 +301,7 @@ final class CheckpointTransfers {
         }
         bandwidth.observeInterval(
                 elapsedSeconds,
+                uploadsById.size(),
                 !mustYield && uploadsById.size() >= MIN_UPLOAD_COUNT,
                 uploadingBytes >= MIN_YIELDING_UPLOAD_BYTES || !isLatencyBound(mustYield));
     }

@@ -210,13 +210,26 @@ final class CopyPolicy {
                                                 stage, (copyCount + 1) / 2, isSaved)
                                         - model.estimateBurstDelaySeconds(
                                                 stage, copyCount, isSaved));
+        boolean isRepaired =
+                REPAIR_GAIN_FACTOR * gainRate
+                        > rates.computeTotalLossRate()
+                                * copyCount
+                                * model.estimateCopySeconds(stage);
         replicator.setCopyCount(
                 stage,
-                REPAIR_GAIN_FACTOR * gainRate
-                                > rates.computeTotalLossRate()
-                                        * copyCount
-                                        * model.estimateCopySeconds(stage)
+                isRepaired
                         ? copyCount
-                        : 0);
+                        : isRebuildExposed(stage, model) ? Math.min(2, copyCount) : 0);
+    }
+
+    /**
+     * Returns whether a rebuild reads the stage now, and a second copy costs less than the holes
+     * that further losses would open meanwhile, each of which adds a level to that rebuild.
+     */
+    private static boolean isRebuildExposed(StageRun stage, CostModel model) {
+        double levelSeconds = model.estimateLevelSeconds(stage);
+        return stage.hasActiveReader()
+                && model.computeHoleRate(stage, 1) * levelSeconds * levelSeconds
+                        > model.estimateCopySeconds(stage);
     }
 }

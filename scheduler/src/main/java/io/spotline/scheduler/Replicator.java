@@ -137,7 +137,9 @@ final class Replicator {
             return;
         }
         int safeCount = partition.countSafeHolders();
-        int rank = safeCount + (stage.isFrontier() ? 0 : BACKING_RANK_OFFSET);
+        int rank =
+                safeCount
+                        + (stage.isFrontier() || stage.hasActiveReader() ? 0 : BACKING_RANK_OFFSET);
         while (safeCount + partition.plannedHolders.size() < stage.copyCount) {
             WorkerState destination = placement.chooseDestination(partition);
             if (destination == null) {

@@ -29,11 +29,17 @@ final class StoreBandwidthEstimator {
     }
 
     /** Accounts for the interval that has ended, and describes the uploads of the next one. */
-    void observeInterval(double elapsedSeconds, boolean isUncontended, boolean hasLargeUploads) {
+    void observeInterval(
+            double elapsedSeconds,
+            int uploadCount,
+            boolean isUncontended,
+            boolean hasLargeUploads) {
         sampleSeconds += isMeasuring ? elapsedSeconds : 0;
         isMeasuring = isUncontended && hasLargeUploads;
         if (sampleUploadCount
-                        >= (bytesPerSecond == 0 ? FIRST_SAMPLE_UPLOAD_COUNT : SAMPLE_UPLOAD_COUNT)
+                        >= (bytesPerSecond == 0
+                                ? Math.max(FIRST_SAMPLE_UPLOAD_COUNT, 2 * uploadCount)
+                                : SAMPLE_UPLOAD_COUNT)
                 && sampleSeconds > 0) {
             double sample = sampleBytes / sampleSeconds;
             bytesPerSecond = bytesPerSecond == 0 ? sample : 0.7 * bytesPerSecond + 0.3 * sample;
