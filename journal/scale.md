@@ -20,4 +20,78 @@ Per-worker throughput at 200 is 56% of that at 20, against a target of 80%. Task
 Under faults, copies dominate. The workers declared 23 CPU-seconds per GB, which makes 402 GB cost 9,200 of the 30,600 extra
 worker-seconds. The simulator's 2.5 CPU-seconds per GB do not describe this network.
 
-Not run: more than 200 workers, and `lineage` and `checkpoint-all` under a trace.
+Not run then: more than 200 workers, and `lineage` and `checkpoint-all` under a trace.
+
+# From 200 to 802 machines
+
+docs/scale.md has the results. This section has the options, and what each gained. All figures are measured, one run each unless
+stated, with 110,000 pairs per worker. The machines were over twice as fast as in the runs above, so the two sets do not compare:
+20 workers now took 22.5 s before any change. A faster engine on the same network scales worse, and the ratio fell from 56% to 49%.
+
+## Finding the loss
+
+Each machine records CPU time by thread name, and each worker logs every attempt's fetch and compute time. At 250 machines, before
+the changes, against 20:
+
+| Stage | 20 | 250 | Cause |
+| --- | --- | --- | --- |
+| `3 pairs`, the first shuffle | 2.4 s | 7.4 s | Tunnels and TLS handshakes |
+| Three later shuffles | 3.9 s | 8.7 s | 1.6 tasks per worker, each with 250 requests of about 2 ms |
+| `14-15 placements` | 1.9 s | 8.5 s | A broadcast from 32 holders |
+| Whole job | 22.5 s | 54.2 s | |
+
+The store was idle for over 80% of the time, and so is not a cause.
+
+## Changes
+
+| Change | Evidence | Gain |
+| --- | --- | --- |
+| Cache the validated certificate chain and the key material | Chain validation was a quarter of a handshake's samples | Both ends, cold JVM, three alternating runs of 600: 4.7 to 5.5 ms before, 4.1 to 4.5 ms after. The key cache alone gained nothing measurable. |
+| Relay broadcasts through a tree of readers; 64 requests in flight instead of 16 | See above | With the caches, on the same 250 machines: 54.2 s to 50.3 s, and `14-15 placements` 8.5 s to 6.7 s. The first shuffle got no faster (8.6 s, with cold tunnels). The source stage, which none of this affects, also differed by 2.7 s, so the job's gain is within the noise. |
+| One packet for a worker's concurrent requests to a holder | The cost is per packet | Not measured alone. |
+| Workers answer the leader's heartbeats, every 500 ms | Nine heartbeats per worker and second were about 70% of the leader's messages (estimate from counts) | Four per connection. Standby connections then tripled the connections; a coordinator uses about 1.1 cores at 802. |
+| A broadcast fetch starts with 6 requests in flight | At 144 GB on 200 machines, the first tenth of `14-15 placements` finished after 20.7 s | Not measured alone. At 802, with a 54 MB table, the median fetch of that stage took 5.3 s, and 2.5 to 4.1 s in shuffles without a broadcast. |
+| `LocalityDelay`: short tasks wait for the holder of a large narrow input | At 144 GB, two narrow stages finished their local tasks after 3.0 and 3.3 s, and the others after 9.1 and 9.4 s | Not measured alone. At 802, the slowest sampled fetch of those stages took 0.7 s. |
+
+The run with 144 GB was not repeated after the last two changes.
+
+## Wrong guesses
+
+- **A larger input per worker would restore the ratio.** With nine times the input it was 40% instead of 49%. The broadcast
+  and the narrow stages above cost about 30 s of the 162 s, one straggler 9 s, and tunnels took more CPU time per byte on the larger fleet.
+- **A tree by order of arrival balances itself.** A reader that asks all holders at once arrives at the same rank everywhere, so the
+  earliest quarter relays everything, level after level. This explanation fits the times, but the bytes per relay were not recorded.
+- **Relaying helps every broadcast.** For tables of a few MB it was neutral or slower (1.0 s to 1.3 s in one stage), so the
+  threshold rose from 16 KiB to 64 KiB per slice.
+
+## Considered and not built
+
+| Option | Reason |
+| --- | --- |
+| Limit each worker's share of a fetch-bound stage | One worker ran up to 12 tasks of the first shuffle at 250, against a mean of 1.6, but the next stage was no slower than its peers. At 802 the most in the sample was 3. |
+| More tasks per stage | Requests per worker equal the task count, and requests already cost more than tasks. It needs merged requests first. |
+| Connect all peers at registration | It moves about 20 s at 802 out of the measured time and saves a night of hours nothing. |
+| A per-pool level | The leader's scheduler thread used 6 of 115 s at 802. |
+
+## Other runs
+
+| Run | Result |
+| --- | --- |
+| Load test, 80 ms tasks, before standby connections, `lineage` | 10,021 per second, 2.07 cores, p99 19 ms, 3.97 s to resume |
+| The same, `adaptive` | 9,262 per second, 2.70 cores, p99 80 ms, 6.12 s to resume |
+| 20 machines, `peak`, S = 466, copy cost measured by the workers (6 s per GB; the true cost is 15) | 62.1 s, overhead 3.1, 14.2 GB copied |
+| 20 machines, `crash`, S = 228, `--copy-cpu 15`, before and after the last two changes | 63.4 s and 57.5 s; 8.8 and 9.2 GB copied |
+| Input generation | 6 s at 20, 10 s at 200, 40 s at 802 with 20 store machines |
+
+`peak` was not run at 802: after `crash`, the machine time that remained covered only the shorter run with the leader kill.
+The client's timeout of 340 s expired one second before the `crash` job completed, so its report was read again afterwards.
+
+## Next
+
+1. Under `crash` at 802, 100 workers' logs had 587 TLS handshake timeouts, and the first shuffle took 47 s. A replacement opens two
+   connections per peer before it is useful. Use one connection per pair, and resume TLS sessions.
+2. Merge the requests of several tasks, or shuffle in two levels through √W workers, and then raise the task count of large stages.
+3. `adaptive` copied 17 times the input, which is about 20 CPU-seconds per worker against 5 in tasks.
+4. Give the simulator a CPU cost per fetched byte, per request and per connection. It predicts 19% to 66% of the measured wall time.
+5. A new leader needs 6 to 7 s in the load test with copies, and 2 to 3 s without. The size of the inventories is the likely cause.
+6. Measure with 8-core workers, where requests share packets and connections are 64 times fewer for the same cores.
