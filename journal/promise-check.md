@@ -26,9 +26,9 @@ timing. Bugs 1 and 2 were first seen in earlier runs, at `cb2e0d0`.
 | 9 | A worker exited when a restore was cancelled. | Closing an S3 stream on an interrupted thread throws an unchecked exception. | 13, 23 | `07b1746` |
 | 10 | A checkpoint went from `saved` to `pending` in the final report. | That report was built before a concurrent record was applied. | 5, 45, 269 | `07b1746` |
 | 11 | A report listed only some stages while no scheduler ran. | It was copied from the accounting record. | 56, 75, 90 | `07b1746` |
-| 12 | **No leader, permanently**, after the coordinators' disks were full for 3 s. | A member whose Raft log had failed was never restarted. | 214, 375 | Open |
-| 13 | A joining member whose disk was full for 3 s never joined. | The same, with a reconfiguration that never ended. | 290 | Open |
-| 14 | `coordinator recover` did not reach running members. | A group with a Raft leader that never became ready did not look for the new epoch. | 312 | Open |
+| 12 | **No leader, permanently**, after the coordinators' disks were full for 3 s. | A member whose Raft log had failed was never restarted. | 214, 375 | `fc9f1c2` |
+| 13 | A joining member whose disk was full for 3 s never joined. | The same, with a reconfiguration that never ended. | 290 | `fc9f1c2` |
+| 14 | `coordinator recover` did not reach running members. | A group with a Raft leader that never became ready did not look for the new epoch. | 312 | `fc9f1c2` |
 
 Nearly all needed two faults at once, and several appeared in fewer than 1 run in 100. The first 45 runs found only bugs 1 and 2.
 Kills, partitions and power loss alone found only bugs 1 and 9: the others needed a damaged, full or outdated disk, a recovery or a
@@ -37,14 +37,49 @@ store outage, or were races.
 ## The repeat
 
 At `16b7244`, 5 of 200 runs on one machine and 1 of 12 on nine machines failed. Of the bugs above, 12 to 14 were still unfixed; no run
-ended without a leader. The new violations are open, and their causes are not confirmed.
+ended without a leader. [bugs.md](bugs.md) has the causes that were found later. The histories of seeds 39 and 100 were not kept, so
+the causes of bugs 16 and 17 are inferred.
 
-| # | Violation | Seeds | Suspected cause |
-| --- | --- | --- | --- |
-| 15 | A final report shows a checkpoint as `saved` that the decision log lacks. | 9, 124, 1005; also 45 in a separate run | The fix of bug 10: it did not occur before. |
-| 16 | A finished task ran again in a run that killed only coordinators. | 39 | Unknown. |
-| 17 | A member stayed unreachable. | 100 | Unknown; bugs 5, 6 and 12 have this symptom. |
-| 18 | A repaired checkpoint is not counted in the report. | 200 | A counter that was lost in a failover. |
+| # | Violation | Seeds | First guess | Fix |
+| --- | --- | --- | --- | --- |
+| 15 | A final report shows a checkpoint as `saved` that the decision log lacks. | 9, 124, 1005; also 45 in a separate run | The fix of bug 10: it did not occur before. | `8a1021d` |
+| 16 | A finished task ran again in a run that killed only coordinators. | 39 | Unknown. | `8a1021d` |
+| 17 | A member stayed unreachable. | 100 | Unknown; bugs 5, 6 and 12 have this symptom. | `fc9f1c2` |
+| 18 | A repaired checkpoint is not counted in the report. | 200 | A counter that was lost in a failover. | `8a1021d` |
+| 19 | Checkpoint objects of a job that a recovery had dropped stayed in the store. | 100, at the first build with self-repair | | `7dbc24b` |
+
+## After self-repair, standby connections and divided joins
+
+No run failed, and no check had to change.
+
+| Commit | Runs | Seeds |
+| --- | --- | --- |
+| `8507e87` | 22 on an overloaded machine | Ten that had failed, and 12 others |
+| `24cce58` | 47 on the same machine | From 3001 to 3048 |
+| `bd388bb` | 403, as in [docs/guarantees.md](../docs/guarantees.md#results) | |
+
+- With no failure in 387 independent runs, the failure rate per run is below 0.8% at 95% confidence. It was 13% at `63fffbf` and
+  2.5% at `16b7244`. A seed that passes now is weak evidence for its fix, because the timing differs; the regression tests are the
+  stronger evidence.
+- Only 18 of those runs killed nothing but coordinators, which is the condition of the check that found bug 16.
+- The new job `skewed_join` puts two thirds of the left rows under one key, so the join has 10 tasks for 7 left partitions. It indexes
+  the results and hashes their order per right row. 991 such jobs completed at `bd388bb`. Seeds below 2000 do not run it, so that the
+  seeds of earlier bugs keep their jobs.
+
+## Review of changed tests
+
+Every change to an existing test from `57a81ad` to `bd388bb` was reviewed for strictness, as was `5d22cac`.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `5d22cac` | The test stops a member that has already terminated, before it sends requests. | As strict. |
+| `8a1021d` | A precondition waits for the record of worker ids, instead of a count. | As strict. |
+| `10750e9` | `ApiTest` delays the cleanup of its large jobs. | As strict: the eviction is documented, and the assertions are the same. |
+| `fc9f1c2` | The test of self-recovery empties the vote file, because a damaged configuration file is now restored. | As strict. |
+| `fc9f1c2` | A flipped bit in the configuration file must be repaired, instead of ending the process. | **Weaker**: its assertions also allowed a replacement or a recovery. `9c1e208` excludes both, and the test passes. |
+| `24cc523`, `d5e2064` | Fake peers ignore heartbeats, and `leavesSilentLeader` uses a leader that sends none. | As strict. |
+| `9c6e539` | The verification of a partition file moved to the helper that writes it. | Stricter. |
+| `1cda1d2` | Azure's events have a status. | As strict: the four assertions remain. |
 
 ## Choices
 
@@ -69,3 +104,11 @@ ended without a leader. The new violations are open, and their causes are not co
 
 `bin/check-promises mutants` replaces one class in a copy of the installation. At `63fffbf` each of the 19 checks detected its own
 mutant: 18 with the first seed, and `checkpoint_reports` with the second.
+
+At `bd388bb` the first pass detected 17. Both others were faults of the mutants:
+
+- That of `submissions` replaced the first match of its text, which had become the branch for a repeated key. It now skips the wait
+  for a new submission.
+- That of `checkpoint_retention` never finished the training run for the AOT cache. Mutants now run without a cache.
+
+The second pass detected all 19, each with the first seed.

@@ -84,7 +84,12 @@ MUTANTS = {
         "false &&",
         "worker_kill",
     ),
-    "submissions": Mutant("LeaderService", "awaitDecision();", "", "coordinator_pause"),
+    "submissions": Mutant(
+        "LeaderService",
+        "awaitDecision();\n        }\n        return reporter.findLoggedReport(jobId).orElseThrow();",
+        "} return reporter.createReport(jobId);",
+        "coordinator_pause",
+    ),
     "cancellations": Mutant(
         "LeaderService",
         "report.setState(JobStates.CANCELLED).clearStallReason();",
@@ -176,8 +181,8 @@ def run_mutants(
         installation = build_mutant(
             mutant, repository, workload.installation, mutant_directory
         )
+        # A mutant has no AOT cache, because its training job may never end.
         mutant_workload = Workload(workload.directory, installation)
-        mutant_workload.create_aot_cache()
         for seed in SEEDS:
             (result,) = campaign.run_seeds(
                 mutant_workload,
