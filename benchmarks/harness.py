@@ -121,6 +121,11 @@ def create_parser(
     return parser
 
 
+def read_steal_seconds() -> float:
+    """Return the time for which this machine's cores have waited for its hypervisor."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def get_java_path() -> Path:
     return Path(os.environ["JAVA_HOME"], "bin", "java")
 
@@ -150,6 +155,7 @@ class Benchmark:
             for worker_count, core_count in self.options.shape
         ]
         self.expected_digests: dict[Path, Digests] = {}
+        self.recorded_steal_seconds = read_steal_seconds()
         self.problems: list[str] = []
         self.runs: list[dict[str, Any]] = []
         self.results: dict[str, Any] = {
@@ -201,8 +207,12 @@ class Benchmark:
         elif not may_be_incomplete:
             self.problems.append(f"{description}: state {run.state}")
         print(f"{description}: {run.state} after {run.wall_seconds:.2f} s", flush=True)
+        steal_seconds = read_steal_seconds() - self.recorded_steal_seconds
+        self.recorded_steal_seconds += steal_seconds
         self.runs.append(
-            labels | dataclasses.asdict(run) | {"load_average": os.getloadavg()[0]}
+            labels
+            | dataclasses.asdict(run)
+            | {"load_average": os.getloadavg()[0], "steal_seconds": steal_seconds}
         )
         self.write_results()
         return run

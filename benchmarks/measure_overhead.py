@@ -68,9 +68,14 @@ class Experiment:
         )
 
     def predict_wall_seconds(self, run: Run, trace: Path, *options: str) -> float:
-        """Simulate the night of run, from the profile of the failure-free run."""
+        """Simulate the night of run, from the failure-free run's profile and run's copy cost."""
         log_directory = run.details["report"].parent
         report_path = log_directory / "simulated-report.json"
+        copy_costs = [
+            decision["inputs"]["copy_cpu_seconds_per_gb"]
+            for decision in json.loads(run.details["report"].read_text())["decisions"]
+            if decision["kind"] == "copies"
+        ]
         run_command(
             log_directory,
             "simulate",
@@ -81,6 +86,7 @@ class Experiment:
             f"--time-scale={self.limits.time_scale}",
             f"--store-bandwidth={self.limits.store_megabytes_per_second}",
             f"--report={report_path}",
+            *(f"--copy-cpu={cost}" for cost in copy_costs[-1:]),
             *options,
         )
         return float(json.loads(report_path.read_text())["wall_seconds"])

@@ -149,9 +149,16 @@ final class CheckpointPolicy {
         double lossGainSeconds =
                 model.estimateLossDelaySeconds(stage, false)
                         - model.estimateLossDelaySeconds(stage, true);
+        // A rebuild that also reaches the earlier stages by another path is hardly shorter.
+        double protectedShare =
+                protectedSeconds / Math.max(protectedSeconds, stage.risk.unsavedSeconds);
         double gainRate =
-                rates.burstRate() * (burstGainSeconds + TOTAL_LOSS_SHARE * totalLossGainSeconds)
-                        + model.computeHoleRate(stage, copyCount) * lossGainSeconds;
+                rates.burstRate()
+                                * (protectedShare * burstGainSeconds
+                                        + TOTAL_LOSS_SHARE * totalLossGainSeconds)
+                        + model.computeHoleRate(stage, copyCount)
+                                * protectedShare
+                                * lossGainSeconds;
         double lossRate = Math.max(gainRate, 1e-12) / protectedSeconds;
         double costSeconds = model.estimateUploadCostSeconds(stage);
         double intervalSeconds =

@@ -127,14 +127,15 @@ final class ScenarioOptions {
     @Option(
             names = "--commit-delay",
             paramLabel = "DURATION",
-            description = "The time to replicate a metadata record. Default: 10ms.")
-    private Duration commitDelay = toDuration(CONTROL.commitSeconds());
+            description =
+                    "The time to replicate a metadata record, and so between stages. Default: 40ms.")
+    private Duration commitDelay = Duration.ofMillis(40);
 
     @Option(
             names = "--startup-delay",
             paramLabel = "DURATION",
             description =
-                    "The time from a replacement worker's start to its registration. Default: 1s.")
+                    "The time from a replacement worker's start to its registration. Default: 1500ms.")
     private Duration startupDelay = toDuration(FLEET.startupSeconds());
 
     @Option(

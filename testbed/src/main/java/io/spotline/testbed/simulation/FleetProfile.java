@@ -26,7 +26,7 @@ public record FleetProfile(
      * warm-up times are those of real one-core workers.
      */
     public static final FleetProfile FULL_SIZE =
-            new FleetProfile(800, 8, 600e9, 1.25e9, 0.5e9, 0.015 * 25_600 * 26 / 4e12, 1, 3);
+            new FleetProfile(800, 8, 600e9, 1.25e9, 0.5e9, 0.015 * 25_600 * 26 / 4e12, 1.5, 3);
 
     /** Creates a fleet of fixed size. */
     public FleetProfile(
