@@ -136,7 +136,7 @@ A checkpoint now has to protect 1.2 times its upload time.
 
 ## The first runs on real processes
 
-Measured, time-scaled (S = 425); docs/cost-model.md has the table. The targets are 1.05x on `calm` and 1.15x on `steady` and `peak`;
+Measured, time-scaled (S = 425); [small-fleets.md](small-fleets.md) continues this. The targets are 1.05x on `calm` and 1.15x on `steady` and `peak`;
 the runs gave 1.24x to 1.38x, 1.58x and 2.69x. The cold history nights took 38.2 s (`calm`, 48 GB copied), 37.4 s (`steady`) and
 66.8 s (`peak`, 102 GB).
 

@@ -101,3 +101,52 @@ Billing used to start when the worker object was created, which left out most of
 
 Files of 1 MB with 8 MiB in flight used 59% to 72% of the cap while a checkpoint was pending, so the window is now 32 MiB. Without
 history, the first checkpoint also measures the store. It needed 64 uploads (600 MB) to find a stage too large, and now needs 16.
+
+That did not help: twelve nights then used 35% to 73% of the cap (docs/cost-model.md). The logs showed stages of 3 MB in 377 files
+pending for 1.5 s. They were saved because each was credited with the whole chain behind it, although later stages also read around it.
+
+| Change | Result |
+| --- | --- |
+| 15 ms of CPU time per uploaded file instead of 4 | One `steady` night on a busy host: 33% of the cap, and the same stage was still saved. Reverted. |
+| **The gain shrinks with the share of work that has another path** | Not measured on a quiet machine; see below. |
+
+## Twelve real nights, and the simulator's fit
+
+The nights are in docs/cost-model.md. Their history nights took 29.9 and 24.4 s (`calm`), 33.2 and 29.3 s (`steady`), 37.8 and 33.4 s
+(`peak`), and 47.8 and 50.8 s (`crash`); the first of each pair had no history. Errors of the simulator's wall time:
+
+| Settings | No faults | Ten nights | The two slow nights |
+| --- | --- | --- | --- |
+| 2.5 s per GB, commits of 10 ms, a start of 1 s | −9% | −3% to −19% | −35%, −44% |
+| 4 s per GB | −9% | 0% to −16% | −30%, −40% |
+| And commits of 40 ms | −5% | +2% to −15% | −29%, −39% |
+| **And a start of 1.5 s** | −5% | +4% to −11% | −28%, −40% |
+| 4 s per GB, commits of 60 ms | −2% | +5% to −14% | −28%, −39% |
+
+A repeat on new seeds was to validate that fit and the last change. It was abandoned: the hypervisor withheld 70 to 170 CPU-seconds per
+failure-free run, which then took 30 to 33 s, and 980 in a `steady` night of 74 s. The benchmarks now record that steal time.
+
+## Two regressions at full size
+
+Simulated, `crash`, `split`, seeds 1 to 16 or 1 to 15.
+
+| Code | Mean | Worst |
+| --- | --- | --- |
+| Before the changes for replacements | 1.114 | 1.16 |
+| With them | 1.138 | 1.201 |
+| **The search for an idle worker skips loading ones** | 1.129 | 1.213 |
+| **And stages that a rebuild reads are repaired**, and the first bandwidth sample covers two rounds of uploads | 1.126 | 1.164 |
+
+A new worker is always the least loaded, so refusing it stopped all duplicates for 8 s after each join. Four seeds per variant found
+that: 1.139 as it was, 1.115 without the rules for new workers, 1.123 without start and warm-up times, 1.128 without the recent pace,
+1.138 with 64 uploads in the first sample, and 1.145 when a new leader ignores known exits.
+
+In the two worst nights a burst left a hole in a stage with 10 copies. The rebuild went on into unrepaired stages, where each further
+loss, one per 30 s, added a level. It lasted over 500 s.
+
+The p95 table at commit 1ab4dc4 (seeds from 1001) had, for `split` and `shared`: `calm` 1.029 and 1.023, `steady` 1.084 and 1.074,
+`shift` 1.073 and 1.053, `peak` 1.084 and 1.072, `crash` 1.156 and 1.126. On other seeds, the current one is 0.002 to 0.015 higher
+except on `crash`. Whether seeds, the simulated warm-up or the policy cause that was not separated. At 1ab4dc4, a `crash` night after
+five calm ones cost up to 1.35x (4 seeds per profile, constructed statistics), and `gcp-a100` without notices 1.217x in `shared`.
+
+The first real nights, on ext4 at 3a2e317 with S = 425: `calm` 26.9 and 30.1 s (1.24, 1.38), `steady` 35.4 s (1.58), `peak` 63.2 s (2.69).
