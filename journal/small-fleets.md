@@ -108,7 +108,7 @@ pending for 1.5 s. They were saved because each was credited with the whole chai
 | Change | Result |
 | --- | --- |
 | 15 ms of CPU time per uploaded file instead of 4 | One `steady` night on a busy host: 33% of the cap, and the same stage was still saved. Reverted. |
-| **The gain shrinks with the share of work that has another path** | Not measured on a quiet machine; see below. |
+| **The gain shrinks with the share of work that has another path** | Simulated overhead unchanged (`steady` 1.278 to 1.285, `crash` 1.919 to 1.918; 16 seeds). Its use of the cap was not measured on a quiet machine; see below. |
 
 ## Twelve real nights, and the simulator's fit
 
