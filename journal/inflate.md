@@ -29,12 +29,25 @@ struct layout.
 ## Decision
 
 `GzipContent` gives each member to libdeflate when the member is certainly in the buffer: every BGZF
-block, and any file within the task's memory budget. Otherwise, or if libdeflate refuses, the JDK's
-`Inflater` streams the member. libdeflate does not say where data is corrupt, so the streaming path also
+block, and any file within the task's memory budget. Otherwise, or if libdeflate refuses, the
+member is streamed. libdeflate does not say where data is corrupt, so the streaming path also
 produces all error messages.
 
-**Open gap:** a large ordinary gzip file is read at 300 MB/s instead of 600, by one task. Streaming ISA-L
-is the remaining option. BGZF input avoids both limits.
+## Streaming
+
+A large ordinary gzip file was read at zlib's speed. No library on Maven Central was found that streams faster, so `IsalInflater`
+calls the system's `libisal.so.2` where it is installed, and zlib remains the fallback. The struct layout is hand-written, so a check
+at load time requires that an intact member ends and a corrupt one fails. ISA-L reads up to 8 bytes ahead; letting it verify the
+8-byte trailer itself means that it never consumes a byte of the next member.
+
+Measured on the quiet machine, alternating, FASTQ records from a 359 MB file, MB per CPU-second, three trials in each of three runs:
+
+| inflater | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| zlib (10750e9) | 374–385 | 387–391 | 378–383 |
+| ISA-L 2.30 (9c6e539) | 630–643 | 640–650 | 640–644 |
+
+**Open gap:** one task still reads the whole file. BGZF input avoids that.
 
 ## Parsing
 

@@ -18,7 +18,7 @@ import java.util.zip.DataFormatException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Inflates with the system's ISA-L, at over twice the speed of zlib (journal/inflate.md). */
+/** Inflates with the system's ISA-L, which is faster than zlib (journal/inflate.md). */
 final class IsalInflater implements MemberInflater {
     private static final String LIBRARY_NAME = "libisal.so.2";
 
