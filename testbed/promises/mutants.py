@@ -26,8 +26,8 @@ class Mutant(NamedTuple):
 MUTANTS = {
     "output_bytes": Mutant(
         "InputFetch",
-        "slices.stream()\n",
-        "(Math.random() < 0.2 ? slices.reversed() : slices).stream()\n",
+        "loader.getSegments(slices)",
+        "loader.getSegments(Math.random() < 0.2 ? slices.reversed() : slices)",
         "coordinator_pause",
     ),
     "output_visibility": Mutant(

@@ -1,0 +1,19 @@
+package io.spotline.worker.shuffle;
+
+import java.io.IOException;
+
+/** What the parts of an {@link InputFetch} report to it. Confined to the worker loop. */
+interface FetchProgress {
+    /** Returns whether the fetch has succeeded, failed or been cancelled. */
+    boolean isFinished();
+
+    void addVerifiedSlices(int sliceCount);
+
+    /** Takes back a slice that was not delivered. The next {@link #continueFetch} assigns it. */
+    void unassignSlice(InputSlice slice);
+
+    void failFetch(IOException cause);
+
+    /** Sends the requests that are due, and detects completion. Call it after every event. */
+    void continueFetch();
+}

@@ -1,0 +1,140 @@
+package io.spotline.worker.shuffle;
+
+import io.spotline.protocol.message.Peer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when one fetch sends a request to each holder or relay, within a limit on the requests in
+ * flight. Confined to the worker loop.
+ */
+final class RequestScheduler {
+    static final int MAX_REQUESTS_IN_FLIGHT = 64;
+
+    /**
+     * A reader that asked all holders at once would have the same depth in each holder's tree, and
+     * the earliest readers would relay everything. The limit grows with slices that are too small
+     * to be relayed.
+     */
+    private static final int INITIAL_BROADCAST_REQUEST_LIMIT = 6;
+
+    private static final long ORDER_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+    /** The n-th poll of a relay that lacks a slice follows n times this delay. */
+    private static final Duration RELAY_POLL_DELAY = Duration.ofMillis(10);
+
+    private final FetchContext context;
+    private final FetchProgress progress;
+    private final SliceLoader loader;
+    private final boolean isBroadcast;
+    private final List<HolderQueue> newQueues = new ArrayList<>();
+    private final Map<Long, HolderQueue> queuesByWorkerId = new HashMap<>();
+    private final Map<Long, HolderQueue> relayQueuesByWorkerId = new HashMap<>();
+    private final Deque<HolderQueue> idleQueues = new ArrayDeque<>();
+
+    /** Idle queues whose slices other readers may be waiting for. They ignore the request limit. */
+    private final Deque<HolderQueue> offeredQueues = new ArrayDeque<>();
+
+    private int requestLimit;
+    private int requestsInFlight;
+    private int scheduledPollCount;
+
+    RequestScheduler(
+            FetchContext context, FetchProgress progress, SliceLoader loader, boolean isBroadcast) {
+        this.context = context;
+        this.progress = progress;
+        this.loader = loader;
+        this.isBroadcast = isBroadcast;
+        requestLimit = isBroadcast ? INITIAL_BROADCAST_REQUEST_LIMIT : MAX_REQUESTS_IN_FLIGHT;
+    }
+
+    void assignToHolder(InputSlice slice, Peer holder) {
+        HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
+        if (queue == null) {
+            queue = new HolderQueue(context, progress, loader, this, holder, false);
+            queuesByWorkerId.put(holder.getWorkerId(), queue);
+            newQueues.add(queue);
+        }
+        queue.addSlice(slice);
+    }
+
+    void assignToRelay(InputSlice slice, Peer relay) {
+        slice.wasRedirected = true;
+        HolderQueue queue = relayQueuesByWorkerId.get(relay.getWorkerId());
+        if (queue == null) {
+            queue = new HolderQueue(context, progress, loader, this, relay, true);
+            relayQueuesByWorkerId.put(relay.getWorkerId(), queue);
+            offeredQueues.add(queue);
+        }
+        queue.addSlice(slice);
+    }
+
+    void pollRelayLater(InputSlice slice, Peer relay) {
+        scheduledPollCount++;
+        context.loop()
+                .scheduleAction(
+                        RELAY_POLL_DELAY.multipliedBy(++slice.relayPollCount),
+                        () -> {
+                            scheduledPollCount--;
+                            assignToRelay(slice, relay);
+                            progress.continueFetch();
+                        });
+    }
+
+    int countQueuedSlices(Peer holder) {
+        HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
+        return queue == null ? 0 : queue.getSliceCount();
+    }
+
+    void sendRequests() {
+        // The order differs between workers, so they do not start at the same holder. It is equal
+        // for the fetches of one worker, so their requests and responses share packets.
+        if (!newQueues.isEmpty()) {
+            newQueues.sort(
+                    Comparator.comparingLong(
+                            queue ->
+                                    (queue.getWorkerId() ^ context.workerId()) * ORDER_MULTIPLIER));
+            newQueues.forEach(this::markIdle);
+            newQueues.clear();
+        }
+        while (!offeredQueues.isEmpty()) {
+            sendRequest(offeredQueues.remove());
+        }
+        while (requestsInFlight + scheduledPollCount < requestLimit && !idleQueues.isEmpty()) {
+            sendRequest(idleQueues.remove());
+        }
+    }
+
+    private void sendRequest(HolderQueue queue) {
+        requestsInFlight++;
+        queue.sendRequest(isBroadcast);
+    }
+
+    /** Adapts the request limit to the length of a slice that a peer is delivering. */
+    void recordSliceLength(long sliceBytes) {
+        if (sliceBytes < BroadcastRelay.MIN_RELAYED_BYTES) {
+            requestLimit = Math.min(MAX_REQUESTS_IN_FLIGHT, requestLimit + 2);
+        }
+    }
+
+    /** Counts the end of the request of {@code queue}, which is dropped if it is empty. */
+    void finishRequest(HolderQueue queue) {
+        requestsInFlight--;
+        if (queue.getSliceCount() == 0) {
+            (queue.isRelay() ? relayQueuesByWorkerId : queuesByWorkerId)
+                    .remove(queue.getWorkerId());
+        } else {
+            markIdle(queue);
+        }
+    }
+
+    private void markIdle(HolderQueue queue) {
+        (queue.isNextSliceOffered() ? offeredQueues : idleQueues).add(queue);
+    }
+}

@@ -1,0 +1,130 @@
+package io.spotline.worker.shuffle;
+
+import io.spotline.protocol.message.Peer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses where each slice of one fetch is read: on this worker, or from one of its holders. A
+ * slice whose holders have all failed is retried after a delay. Confined to the worker loop.
+ */
+final class SliceAssigner {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final FetchContext context;
+    private final LocationTable table;
+    private final FetchProgress progress;
+    private final SliceLoader loader;
+    private final RequestScheduler requests;
+    private List<InputSlice> unassignedSlices = new ArrayList<>();
+    private boolean isAssignmentDue;
+    private boolean isRetryScheduled;
+
+    SliceAssigner(
+            FetchContext context,
+            LocationTable table,
+            FetchProgress progress,
+            SliceLoader loader,
+            RequestScheduler requests) {
+        this.context = context;
+        this.table = table;
+        this.progress = progress;
+        this.loader = loader;
+        this.requests = requests;
+    }
+
+    /** Adds a slice, which is then read from its start. */
+    void addSlice(InputSlice slice) {
+        slice.receivedBytes = 0;
+        unassignedSlices.add(slice);
+        markAssignmentDue();
+    }
+
+    /** Makes the next {@link #assignSlicesIfDue} examine the slices that wait for a holder. */
+    void markAssignmentDue() {
+        isAssignmentDue = true;
+    }
+
+    void assignSlicesIfDue() {
+        if (!isAssignmentDue || unassignedSlices.isEmpty()) {
+            return;
+        }
+        isAssignmentDue = false;
+        List<InputSlice> waitingSlices = new ArrayList<>();
+        List<InputSlice> localSlices = new ArrayList<>();
+        for (InputSlice slice : unassignedSlices) {
+            if (!table.hasPartition(slice.partitionIndex)) {
+                waitingSlices.add(slice);
+                continue;
+            }
+            Peer holder = selectHolder(slice);
+            if (!slice.hasFailedOnWorker(context.workerId()) && isLocal(slice)) {
+                slice.withdrawOffer();
+                localSlices.add(slice);
+            } else if (holder != null) {
+                requests.assignToHolder(slice, holder);
+            } else {
+                waitingSlices.add(slice);
+                if (slice.hasFailedWorkers()) {
+                    scheduleRetry();
+                }
+            }
+        }
+        unassignedSlices = waitingSlices;
+        if (!localSlices.isEmpty()) {
+            loader.readLocalSlices(localSlices);
+        }
+    }
+
+    // If the table is wrong about this worker, the failed read reports that to the leader.
+    private boolean isLocal(InputSlice slice) {
+        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
+        return (primary != null && primary.getWorkerId() == context.workerId())
+                || context.partitions().findPartition(slice.getId(), slice.getDigest()) != null;
+    }
+
+    private @Nullable Peer selectHolder(InputSlice slice) {
+        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
+        Peer alternate = table.getAlternateHolder(slice.partitionIndex);
+        boolean isAlternateUsable = alternate != null && isUsable(alternate, slice);
+        if (primary == null || !isUsable(primary, slice)) {
+            return isAlternateUsable ? alternate : null;
+        }
+        if (alternate == null || !isAlternateUsable) {
+            return primary;
+        }
+        if (context.peers().isPeerSuspect(primary)) {
+            return alternate;
+        }
+        // After losses, a few workers are the primary holders of most partitions.
+        return !context.peers().isPeerSuspect(alternate)
+                        && requests.countQueuedSlices(primary)
+                                > 2 * requests.countQueuedSlices(alternate) + 1
+                ? alternate
+                : primary;
+    }
+
+    private boolean isUsable(Peer holder, InputSlice slice) {
+        return holder.getWorkerId() != context.workerId()
+                && !context.peers().isPeerLost(holder)
+                && !slice.hasFailedOnWorker(holder.getWorkerId());
+    }
+
+    private void scheduleRetry() {
+        if (isRetryScheduled) {
+            return;
+        }
+        isRetryScheduled = true;
+        context.loop()
+                .scheduleAction(
+                        RETRY_DELAY,
+                        () -> {
+                            isRetryScheduled = false;
+                            unassignedSlices.forEach(InputSlice::clearFailedWorkers);
+                            markAssignmentDue();
+                            progress.continueFetch();
+                        });
+    }
+}

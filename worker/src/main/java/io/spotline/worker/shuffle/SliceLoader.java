@@ -1,0 +1,179 @@
+package io.spotline.worker.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.worker.disk.FileSlice;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the slices of one fetch to its buffer, from local files or from responses, and verifies
+ * them. It keeps the buffer allocated while another thread uses it. Confined to the worker loop.
+ */
+final class SliceLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(SliceLoader.class);
+
+    private final FetchContext context;
+    private final FetchProgress progress;
+    private final FetchBuffer buffer;
+    private int blockingCallCount;
+    private boolean isReleased;
+
+    private record LocalResult(List<InputSlice> unreadableSlices, @Nullable IOException failure) {}
+
+    private record Verification(@Nullable IOException failure) {}
+
+    SliceLoader(FetchContext context, FetchProgress progress) {
+        this.context = context;
+        this.progress = progress;
+        buffer = new FetchBuffer(context.memory(), context.directory());
+    }
+
+    void readLocalSlices(List<InputSlice> localSlices) {
+        long[] digests = localSlices.stream().mapToLong(InputSlice::getDigest).toArray();
+        runBlocking(
+                () -> {
+                    List<InputSlice> unreadableSlices = new ArrayList<>();
+                    try {
+                        for (int index = 0; index < digests.length; index++) {
+                            if (!readLocalSlice(localSlices.get(index), digests[index])) {
+                                unreadableSlices.add(localSlices.get(index));
+                            }
+                        }
+                        return new LocalResult(unreadableSlices, null);
+                    } catch (IOException e) {
+                        return new LocalResult(unreadableSlices, e);
+                    }
+                },
+                result -> {
+                    if (result.failure() != null) {
+                        progress.failFetch(result.failure());
+                    }
+                    progress.addVerifiedSlices(
+                            localSlices.size() - result.unreadableSlices().size());
+                    for (InputSlice slice : result.unreadableSlices()) {
+                        slice.addFailedWorker(context.workerId());
+                        progress.unassignSlice(slice);
+                    }
+                });
+    }
+
+    private boolean readLocalSlice(InputSlice slice, long digest) throws IOException {
+        try (FileSlice fileSlice =
+                context.partitions()
+                        .openBuckets(
+                                slice.getId(),
+                                digest,
+                                slice.range.getFirstBucket(),
+                                slice.range.getEndBucket())) {
+            if (fileSlice != null) {
+                slice.extent = buffer.readLocalSlice(fileSlice);
+            }
+            return fileSlice != null;
+        } catch (CorruptPartitionException _) {
+            context.partitions().startVerification(slice.getId(), digest);
+            return false;
+        }
+    }
+
+    /** Moves the slice's part of {@code payload} to the buffer. Returns whether it is complete. */
+    boolean appendChunk(InputSlice slice, long sliceBytes, ByteBuf payload) throws IOException {
+        if (slice.extent == null || slice.extent.length() != sliceBytes) {
+            slice.extent = buffer.allocateExtent(sliceBytes);
+        }
+        FetchBuffer.Extent extent = slice.extent;
+        int chunkBytes = (int) Math.min(sliceBytes - slice.receivedBytes, payload.readableBytes());
+        if (chunkBytes > 0) {
+            buffer.writeBytes(extent, slice.receivedBytes, payload, chunkBytes);
+        }
+        slice.receivedBytes += chunkBytes;
+        return slice.receivedBytes >= sliceBytes;
+    }
+
+    /** Verifies a complete slice, on another thread if it is large. */
+    void verifySlice(InputSlice slice, Consumer<IOException> failureHandler) {
+        FetchBuffer.Extent extent = Objects.requireNonNull(slice.extent);
+        Consumer<Verification> resultHandler =
+                verification -> {
+                    if (verification.failure() == null) {
+                        progress.addVerifiedSlices(1);
+                        slice.fulfillOffer();
+                    } else {
+                        failureHandler.accept(verification.failure());
+                    }
+                };
+        if (extent.length() <= ResponseEncoder.MAX_PAYLOAD_BYTES) {
+            resultHandler.accept(verifyExtent(extent));
+        } else {
+            runBlocking(() -> verifyExtent(extent), resultHandler);
+        }
+    }
+
+    private Verification verifyExtent(FetchBuffer.Extent extent) {
+        try {
+            buffer.verifyExtent(extent);
+            return new Verification(null);
+        } catch (IOException e) {
+            return new Verification(e);
+        }
+    }
+
+    private <T> void runBlocking(Supplier<T> work, Consumer<T> resultHandler) {
+        blockingCallCount++;
+        context.loop()
+                .runBlocking(
+                        work,
+                        result -> {
+                            blockingCallCount--;
+                            releaseBufferIfUnused();
+                            if (!progress.isFinished()) {
+                                resultHandler.accept(result);
+                                progress.continueFetch();
+                            }
+                        });
+    }
+
+    List<MemorySegment> getSegments(List<InputSlice> verifiedSlices) throws IOException {
+        return buffer.getSegments(
+                verifiedSlices.stream()
+                        .map(slice -> Objects.requireNonNull(slice.extent))
+                        .toList());
+    }
+
+    long getSpillBytes() {
+        return buffer.getSpillBytes();
+    }
+
+    /** Frees the memory and the spill file, as soon as no other thread uses them. */
+    void releaseBuffer() {
+        isReleased = true;
+        releaseBufferIfUnused();
+    }
+
+    private void releaseBufferIfUnused() {
+        if (!isReleased || blockingCallCount > 0) {
+            return;
+        }
+        Runnable release =
+                () -> {
+                    try {
+                        buffer.releaseBuffer();
+                    } catch (IOException e) {
+                        LOG.warn("Cannot close a spill file", e);
+                    }
+                };
+        if (buffer.usesFiles()) {
+            context.loop().runBlocking(release);
+        } else {
+            release.run();
+        }
+    }
+}
