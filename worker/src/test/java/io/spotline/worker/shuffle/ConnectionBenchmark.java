@@ -1,0 +1,51 @@
+package io.spotline.worker.shuffle;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Measures the CPU time and TCP segments of both ends for one request per peer over TLS. The first
+ * round also opens the connections. Arguments: the peer count, and the slice size in bytes. The
+ * segment count covers the whole network namespace. See journal/scale.md.
+ */
+final class ConnectionBenchmark {
+    private static final int ROUND_COUNT = 8;
+
+    /** Exceeds TCP's retransmission timeout, as the time between two stages does. */
+    private static final Duration IDLE_DURATION = Duration.ofMillis(400);
+
+    private ConnectionBenchmark() {}
+
+    static void main(String[] arguments) throws IOException, InterruptedException {
+        int peerCount = Integer.parseInt(arguments[0]);
+        int sliceBytes = Integer.parseInt(arguments[1]);
+        var shape = new BenchmarkStage.Shape(peerCount, peerCount, ROUND_COUNT, sliceBytes);
+        try (BenchmarkStage stage = new BenchmarkStage(shape, true)) {
+            Thread.sleep(IDLE_DURATION);
+            StringBuilder results = new StringBuilder("CPU ms/segments per peer in each round:");
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                long startSegmentCount = readSegmentCount();
+                long startNanos = BenchmarkStage.getCpuNanos();
+                stage.fetchBucket(round);
+                Thread.sleep(IDLE_DURATION);
+                double cpuMillis = (BenchmarkStage.getCpuNanos() - startNanos) / 1e6;
+                double segmentCount = (double) (readSegmentCount() - startSegmentCount);
+                results.append(
+                        " %.2f/%.1f".formatted(cpuMillis / peerCount, segmentCount / peerCount));
+            }
+            System.out.println(results);
+        }
+    }
+
+    private static long readSegmentCount() throws IOException {
+        List<List<String>> rows =
+                Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+                        .filter(line -> line.startsWith("Tcp:"))
+                        .map(line -> List.of(line.split(" ")))
+                        .toList();
+        return Long.parseLong(rows.get(1).get(rows.get(0).indexOf("OutSegs")));
+    }
+}
