@@ -9,16 +9,16 @@ Each row is a fault that was found after the code was first written, with its ca
 | `demo` at time scale 200 ended with "no leader served the request". | A process start does not scale, so the second `kill_leader` came before the first replacement voted, and destroyed a quorum's disks. | A kill waits for the replacements that have started. If a trace's kills overlap, the driver runs the recovery and says so. | `ClusterLifecycleIT.chaos*LeaderKills` |
 | Tasks could fill the disk despite `--disk-budget` (found by review). | Only finished partition files counted. | The worker measures spill files and unfinished files, and aborts the writers with the least work until the rest fits. | `DiskFaultTest` |
 | A worker whose event loop was blocked kept its tasks forever (found by review). | Heartbeats come from another thread. | A watchdog on that thread stops the worker. | `LeaderSessionTest.stopsWhenItsLoopIsBlocked` |
-| Five unfinished jobs with 15 MiB of arguments each kept every new worker from registering (found by review). | All job starts went into one control message, which exceeded its limit. | Large job starts get a message each. | `ApiTest.startsJobsThatTogetherExceedTheMessageLimit` |
+| Five unfinished jobs with 15 MiB of arguments each kept every new worker from registering (found by review). | All job starts went into one control message, which exceeded its limit. | Large job starts get a message each. | `JobLifecycleTest.startsJobsThatTogetherExceedTheMessageLimit` |
 | The store grew without bound (found by review). | Decision log entries and jars were never deleted. | The leader empties old entries, and deletes old generations of jars. | `MetadataStateTest.emptiesOldEntries*`, `deletesOnlyJars*` |
 | After a change of leader, a job with too few workers was `running` for up to 3 s (promise check, seeds 13 and 18). | No pass updates the stall reason while the leader waits for workers to register. | The report computes it during that wait. | `GroupFailureTest.reportsStallWhileNewLeaderWaitsForWorkers` |
-| A submission failed with status 500 while the leader's disk was full (promise check, seed 34). | The jar passes through a temporary file, whose errors were not classified. | Status 503, which clients repeat. | `ApiTest.asksForARetryWhileItsDiskFails` |
+| A submission failed with status 500 while the leader's disk was full (promise check, seed 34). | The jar passes through a temporary file, whose errors were not classified. | Status 503, which clients repeat. | `SubmissionTest.asksForARetryWhileItsDiskFails` |
 | **A completed output had a wrong byte** (promise check, seeds 163 and 50). | A part file was verified before its upload, and each retry during a store outage read the file again, damaged meanwhile. | Parts and checkpoint objects are verified after the upload. | `FailureModesIT.waitsOutStoreOutageAndNeverPublishes*` |
 | No leader for good after two rounds of outdated disks (seed 184). | Both followers had applied entries that the new leader contradicted. A running follower never compared its log again, and one that discarded its disk needed the missing quorum to rejoin. | A member that applies no new entries is replaced, and a quorum of such members runs the recovery. | `RaftStorageFaultTest.recoversWhenNoQuorum*`, `replacesRunningMember*` |
 | A coordinator never rejoined after its disk was full (seed 176). | The failed write truncated `raft-meta.conf`, and the restart was retried forever. | The file is restored from a checksummed copy. A member whose storage still cannot be opened is replaced. | `RaftStorageFaultTest.restoresDamagedConfigurationFiles`, `GroupFailureTest.recoversByItself*` |
 | A member stayed unreachable (seed 89). | A flipped bit in the leader's `raft-meta.conf`, which has no checksum, changed that member's address. | The file is restored from the copy. A member that the leader cannot reach for any other reason is replaced. | `RaftStorageFaultTest.restoresDamagedConfigurationFiles`, `MemberRepairTest.replacesMemberThatTheLeaderCannotReach` |
-| An acknowledged job was unknown (seeds 135, 45, 50), or its report had no stages (56 and others). | While the store was unreachable, a new leader answered from a state that it had not compared with the decision log. | It answers 503 until then. | `ApiTest.publishesAfterStoreOutageAndRestart` |
-| A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `ApiTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
+| An acknowledged job was unknown (seeds 135, 45, 50), or its report had no stages (56 and others). | While the store was unreachable, a new leader answered from a state that it had not compared with the decision log. | It answers 503 until then. | `StoreOutageTest.publishesAfterStoreOutageAndRestart` |
+| A failed or cancelled job ran again, and a listed job vanished (seeds 147, 50, 171). | Replies showed records that were committed but not yet in the decision log, and a recovery revoked them. | Replies wait for the log, or leave those records out. | `StoreOutageTest.showsNoSubmissionOrEndThatARecoveryWouldRevoke` |
 | A worker exited when a restore was cancelled (seeds 13, 23). | The S3 SDK throws an unchecked exception from `close` on an interrupted thread. | The stream ignores it. | `ObjectStoreContract.closesAStreamOnAnInterruptedThread` |
 | A new leader repeated finished tasks of a worker that had just joined (simulated schedule 8001). | The worker got tasks before the record that lists it was committed, so the next leader did not wait for it. | A worker gets work only after that commit. | `FailoverTest.leasesNoTaskToAWorker*` |
 | A saved checkpoint was `pending` in the final report (seeds 5, 45). | It was saved between the report's creation and its commit. | The state machine corrects the report. | `MetadataStateTest.finalReportKeepsCheckpoint*` |
@@ -30,7 +30,7 @@ Each row is a fault that was found after the code was first written, with its ca
 | `coordinator recover` did not reach a group whose leader never became ready (seed 312), or a joining member (possibly seed 100, whose history was not kept). | A member that knew a leader left the search for a newer epoch to it. A joining member never forgets its leader. | A member that applies no new entries polls the group epoch. | `MemberRepairTest.recoversGroupWhoseFirstLeader*`, `recoversGroupWhileMemberIsJoining` |
 | Two `follower`s elected no leader (found by `recoversWhenNoQuorumAcceptsTheLeadersLog`). | One had an empty log, and Ratis ignores such a vote. | That member is reported as `joining`. | `MemberRepairTest.reportsInitialMemberWithEmptyLogAsJoining` |
 | A coordinator that was killed after a full disk exited at every start (found by review). | The failed write had emptied `raft-meta`, and storage that could not be opened was repaired only within one process. | It is repaired at the first start too. | `RaftStorageFaultTest.replacesMemberWithEmptyVoteFile` |
-| Checkpoint objects of no job stayed in the store (seed 100 at the first self-repair build). | A job ran before its submission was in the decision log. A recovery dropped it, so no leader knew what to delete. | The scheduler receives a submission only once it is logged. | `ApiTest.startsNoJobBeforeItsSubmissionIsLogged` |
+| Checkpoint objects of no job stayed in the store (seed 100 at the first self-repair build). | A job ran before its submission was in the decision log. A recovery dropped it, so no leader knew what to delete. | The scheduler receives a submission only once it is logged. | `StoreOutageTest.startsNoJobBeforeItsSubmissionIsLogged` |
 | A failed write of a snapshot or the identity file replaced the old file (found by review). | Ratis's atomic stream renames on close. | The write is aborted. | `DurableFilesTest.keepsOldFileWhenWriteFails` |
 | An S3 reply with status 200 and an empty body counted as a completed upload or an empty listing (found by comparing with AWS's API model; reproduced with a mock). | The SDK returns a result with null fields. | The request is retried without an `ETag` or `IsTruncated`. `ServiceUnavailable` and `NoSuchUpload` inside a status 200 are handled like their statuses. | `S3ReplyTest` |
 | On Azure, a worker would drain for an event days ahead, or for the reboot that had just ended (found by reading Azure's documentation). | The first listed event counted, whatever its time and status. | The earliest event within 15 minutes counts, and a started restart does not. | `NoticePollerTest.ignoresAzureRestartThatIsDaysAheadOrHasStarted` |

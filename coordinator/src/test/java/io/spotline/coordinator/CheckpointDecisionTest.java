@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,92 +62,90 @@ class CheckpointDecisionTest {
         }
     }
 
-    @Test
-    void hidesCheckpointOfFinalReportUntilItIsInDecisionLog(@TempDir Path directory)
-            throws Exception {
-        ScriptedScheduler scheduler = new ScriptedScheduler();
-        try (TestGroup group = new TestGroup(directory, 1)) {
-            group.schedulerFactory = _ -> scheduler;
-            group.startAllMembers();
-            String jobId = group.submitJob("output");
-            MetadataRecord base =
-                    MetadataRecord.newBuilder().setJobId(Identifiers.parseId(jobId)).build();
-            JobReport.Builder end =
-                    JobReport.newBuilder()
-                            .setState("failed")
-                            .addStages(StageReport.newBuilder().setCheckpointState("pending"));
+    @TempDir Path directory;
+    private final ScriptedScheduler scheduler = new ScriptedScheduler();
+    private TestGroup group;
+    private String jobId;
+    private MetadataRecord baseRecord;
 
-            group.store.refusesConditionalWrites = true;
-            scheduler.commands.add(
-                    new SchedulerCommand.ProposeRecords(
-                            List.of(
-                                    base.toBuilder()
-                                            .setCheckpointSaved(
-                                                    CheckpointSaved.getDefaultInstance())
-                                            .build(),
-                                    base.toBuilder().setJobEnded(end).build())));
-            waitUntil("the job ends", () -> scheduler.recordKinds.contains(RecordCase.JOB_ENDED));
-            JobReport stalled = group.getJob(jobId);
-            assertThat(stalled.getStages(0).getCheckpointState()).isEqualTo("pending");
-            assertThat(stalled.getSavedCheckpointCount()).isZero();
+    @BeforeEach
+    void startGroupWithJob() throws Exception {
+        group = new TestGroup(directory, 1);
+        group.schedulerFactory = _ -> scheduler;
+        group.startAllMembers();
+        jobId = group.submitJob("output");
+        baseRecord = MetadataRecord.newBuilder().setJobId(Identifiers.parseId(jobId)).build();
+    }
 
-            group.store.refusesConditionalWrites = false;
-            waitUntil("the end is logged", () -> group.getJob(jobId).getState().equals("failed"));
-            assertThat(group.getJob(jobId).getStages(0).getCheckpointState()).isEqualTo("saved");
-        }
+    @AfterEach
+    void stopGroup() {
+        group.close();
     }
 
     @Test
-    void savesAndDeletesCheckpointsOnlyOnceTheyAreInDecisionLog(@TempDir Path directory)
-            throws Exception {
-        ScriptedScheduler scheduler = new ScriptedScheduler();
-        try (TestGroup group = new TestGroup(directory, 1)) {
-            group.schedulerFactory = _ -> scheduler;
-            group.startAllMembers();
-            String jobId = group.submitJob("output");
-            Path checkpoints = directory.resolve("store/checkpoints/" + jobId);
-            Path released =
-                    Files.writeString(
-                            Files.createDirectories(checkpoints.resolve("1")).resolve("0-1"),
-                            "old");
-            Path saved =
-                    Files.writeString(
-                            Files.createDirectories(checkpoints.resolve("10")).resolve("0-1"),
-                            "new");
-            MetadataRecord base =
-                    MetadataRecord.newBuilder().setJobId(Identifiers.parseId(jobId)).build();
+    void hidesCheckpointOfFinalReportUntilItIsInDecisionLog() throws Exception {
+        JobReport.Builder end =
+                JobReport.newBuilder()
+                        .setState("failed")
+                        .addStages(StageReport.newBuilder().setCheckpointState("pending"));
 
-            group.store.refusesConditionalWrites = true;
-            scheduler.commands.add(
-                    new SchedulerCommand.ProposeRecords(
-                            List.of(
-                                    base.toBuilder()
-                                            .setCheckpointSaved(
-                                                    CheckpointSaved.newBuilder().setStageIndex(10))
-                                            .build(),
-                                    base.toBuilder()
-                                            .setCheckpointReleased(
-                                                    CheckpointReleased.newBuilder()
-                                                            .setStageIndex(1))
-                                            .build())));
-            waitUntil("the job stalls", () -> group.getJob(jobId).getState().equals("stalled"));
-            assertThat(scheduler.recordKinds)
-                    .containsExactly(RecordCase.JOB_SUBMITTED, RecordCase.CHECKPOINT_RELEASED);
-            assertThat(released).exists();
+        group.store.refusesConditionalWrites = true;
+        scheduler.commands.add(
+                new SchedulerCommand.ProposeRecords(
+                        List.of(
+                                baseRecord.toBuilder()
+                                        .setCheckpointSaved(CheckpointSaved.getDefaultInstance())
+                                        .build(),
+                                baseRecord.toBuilder().setJobEnded(end).build())));
+        waitUntil("the job ends", () -> scheduler.recordKinds.contains(RecordCase.JOB_ENDED));
+        JobReport stalled = group.getJob(jobId);
+        assertThat(stalled.getStages(0).getCheckpointState()).isEqualTo("pending");
+        assertThat(stalled.getSavedCheckpointCount()).isZero();
 
-            group.store.refusesConditionalWrites = false;
-            waitUntil(
-                    "the checkpoint is saved",
-                    () -> scheduler.recordKinds.contains(RecordCase.CHECKPOINT_SAVED));
-            waitUntil("the released checkpoint is deleted", () -> Files.notExists(released));
-            assertThat(saved).exists();
+        group.store.refusesConditionalWrites = false;
+        waitUntil("the end is logged", () -> group.getJob(jobId).getState().equals("failed"));
+        assertThat(group.getJob(jobId).getStages(0).getCheckpointState()).isEqualTo("saved");
+    }
 
-            group.wipeMember(0);
-            scheduler.recordKinds.clear();
-            group.startMember(0);
-            waitUntil(
-                    "the recovered group has the checkpoint",
-                    () -> scheduler.recordKinds.contains(RecordCase.CHECKPOINT_SAVED));
-        }
+    @Test
+    void savesAndDeletesCheckpointsOnlyOnceTheyAreInDecisionLog() throws Exception {
+        Path checkpoints = directory.resolve("store/checkpoints/" + jobId);
+        Path released =
+                Files.writeString(
+                        Files.createDirectories(checkpoints.resolve("1")).resolve("0-1"), "old");
+        Path saved =
+                Files.writeString(
+                        Files.createDirectories(checkpoints.resolve("10")).resolve("0-1"), "new");
+
+        group.store.refusesConditionalWrites = true;
+        scheduler.commands.add(
+                new SchedulerCommand.ProposeRecords(
+                        List.of(
+                                baseRecord.toBuilder()
+                                        .setCheckpointSaved(
+                                                CheckpointSaved.newBuilder().setStageIndex(10))
+                                        .build(),
+                                baseRecord.toBuilder()
+                                        .setCheckpointReleased(
+                                                CheckpointReleased.newBuilder().setStageIndex(1))
+                                        .build())));
+        waitUntil("the job stalls", () -> group.getJob(jobId).getState().equals("stalled"));
+        assertThat(scheduler.recordKinds)
+                .containsExactly(RecordCase.JOB_SUBMITTED, RecordCase.CHECKPOINT_RELEASED);
+        assertThat(released).exists();
+
+        group.store.refusesConditionalWrites = false;
+        waitUntil(
+                "the checkpoint is saved",
+                () -> scheduler.recordKinds.contains(RecordCase.CHECKPOINT_SAVED));
+        waitUntil("the released checkpoint is deleted", () -> Files.notExists(released));
+        assertThat(saved).exists();
+
+        group.wipeMember(0);
+        scheduler.recordKinds.clear();
+        group.startMember(0);
+        waitUntil(
+                "the recovered group has the checkpoint",
+                () -> scheduler.recordKinds.contains(RecordCase.CHECKPOINT_SAVED));
     }
 }

@@ -186,7 +186,7 @@ class GroupFailureTest {
     void formsNoGroupFromTwoWipedMembersUntilRecovery() throws Exception {
         String jobId = group.submitJob("output");
         String cancelledJobId = group.submitJob("cancelled");
-        group.callLeader("POST", "/v1/jobs/" + cancelledJobId + "/cancel");
+        group.cancelJob(cancelledJobId);
         group.stopMember(leader);
         group.wipeMember(follower);
         group.wipeMember(otherFollower);

@@ -249,6 +249,10 @@ public final class TestGroup implements AutoCloseable {
         return builder;
     }
 
+    HttpResponse<String> cancelJob(String jobId) throws Exception {
+        return callLeader("POST", "/v1/jobs/" + jobId + "/cancel");
+    }
+
     static ApiError parseError(HttpResponse<String> reply) throws IOException {
         assertThat(reply.statusCode()).as(reply.body()).isGreaterThanOrEqualTo(400);
         ApiError.Builder error = ApiError.newBuilder();

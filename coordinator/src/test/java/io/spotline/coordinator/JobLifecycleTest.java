@@ -1,0 +1,111 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.coordinator.TestGroup.parseReply;
+import static io.spotline.coordinator.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.transport.MessageCodec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An accepted job, from the reservation of its output to the publication. */
+class JobLifecycleTest extends SingleMemberFixture {
+    @Test
+    void publishesOutputAndDeletesTemporaryData() throws Exception {
+        String jobId = group.submitJob("output");
+        Path checkpoint =
+                Files.createDirectories(directory.resolve("store/checkpoints/" + jobId + "/0"));
+        Files.writeString(checkpoint.resolve("0-1"), "partition");
+        assertThat(group.getJob(jobId).getState()).isEqualTo("stalled");
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            JobReport report = group.waitForJobEnd(jobId);
+            assertThat(report.getState()).isEqualTo("completed");
+            assertThat(report.getLeaderChangeCount()).isZero();
+            assertThat(group.callLeader("GET", "/metrics").body())
+                    .contains("spotline_leader 1.0", "spotline_jobs{state=\"completed\"} 1.0");
+        }
+
+        waitUntil(
+                "the temporary data is deleted",
+                () ->
+                        Files.notExists(checkpoint)
+                                && Files.notExists(directory.resolve(".spotline-" + jobId)));
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+        assertThat(group.submitJob("output")).isEqualTo(jobId);
+        assertError(
+                group.postJob(group.createRequest("output").setIdempotencyKey("other")),
+                "output_exists",
+                "output");
+        assertError(group.cancelJob(jobId), "not_cancellable", "completed");
+    }
+
+    @Test
+    void reservesOutputUntilJobEnds() throws Exception {
+        String jobId = group.submitJob("outputs/a");
+
+        for (String path : List.of("outputs/a", "outputs/a/b", "outputs")) {
+            assertError(
+                    group.postJob(group.createRequest(path).setIdempotencyKey("")),
+                    "output_reserved",
+                    jobId);
+        }
+        for (int count = 0; count < 2; count++) {
+            assertThat(parseReply(group.cancelJob(jobId), JobReport.newBuilder()).getState())
+                    .isEqualTo("cancelled");
+        }
+        String laterJobId = group.submitJob(group.createRequest("outputs/a").setIdempotencyKey(""));
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(laterJobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("outputs/a/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void failsJobWhoseOutputWasWrittenByAnotherProgram() throws Exception {
+        String jobId = group.submitJob("output");
+        Path foreignFile =
+                Files.writeString(
+                        Files.createDirectory(directory.resolve("output")).resolve("notes"),
+                        "mine");
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            JobReport report = group.waitForJobEnd(jobId);
+            assertThat(report.getState()).isEqualTo("failed");
+            assertThat(report.getFailure().getMessage()).contains("already exists");
+        }
+        assertThat(foreignFile).hasContent("mine");
+    }
+
+    @Test
+    void startsJobsThatTogetherExceedTheMessageLimit() throws Exception {
+        // Jobs of this size are evicted as soon as they are cleaned.
+        group.cleanupDelays = List.of(Duration.ofHours(1));
+        group.stopMember(0);
+        group.startAllMembers();
+        int paddingBytes = SizeLimits.MAX_REQUEST_BYTES - 4096;
+        int jobCount = MessageCodec.MAX_MESSAGE_BYTES / paddingBytes + 1;
+        for (int index = 0; index < jobCount; index++) {
+            group.submitJob(
+                    group.createRequest("output-" + index)
+                            .putArguments("padding", "x".repeat(paddingBytes)));
+        }
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2 * jobCount);
+            for (String jobId : group.listJobIds()) {
+                assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.coordinator.TestGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.SubmitRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Submissions, cancellations and commits while the store is unreachable. */
+class StoreOutageTest extends SingleMemberFixture {
+    @Test
+    void publishesAfterStoreOutageAndRestart() throws Exception {
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
+            group.store.isDown = true;
+            worker.completeTasks(2);
+            waitUntil(
+                    "the commit is decided",
+                    () ->
+                            group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
+                                    .body()
+                                    .contains("commit decided"));
+            waitUntil(
+                    "the job stalls", () -> group.getJob(jobId).getStallReason().contains("store"));
+        }
+        assertError(group.cancelJob(jobId), "store_unreachable", "decision log");
+        group.stopMember(0);
+        group.startMember(0);
+        // The new leader cannot know whether its state is outdated.
+        for (String path : List.of("/v1/jobs", "/v1/jobs/" + jobId, "/v1/jobs/0123456789abcdef")) {
+            assertError(group.callLeader("GET", path), "store_unreachable", "stalled");
+        }
+        assertThat(group.callLeader("GET", "/metrics").statusCode()).isEqualTo(200);
+        assertThat(directory.resolve("output")).doesNotExist();
+
+        group.store.lostReplyCount.set(2);
+        group.store.isDown = false;
+        waitUntil(
+                "the leader has read the log",
+                () -> group.callLeader("GET", "/v1/jobs").statusCode() == 200);
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        assertError(group.cancelJob(jobId), "not_cancellable", "completed");
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+    }
+
+    @Test
+    void showsNoSubmissionOrEndThatARecoveryWouldRevoke() throws Exception {
+        String jobId = group.submitJob("output");
+        SubmitRequest.Builder unlogged = group.createRequest("unlogged");
+        group.store.refusesConditionalWrites = true;
+
+        assertError(group.postJob(unlogged), "store_unreachable", "decision log");
+        assertError(
+                group.postJob(unlogged.clone().setIdempotencyKey("other")),
+                "store_unreachable",
+                "decision log");
+        assertError(group.cancelJob(jobId), "store_unreachable", "decision log");
+
+        assertThat(group.listJobIds()).containsExactly(jobId);
+        assertThat(group.getJob(jobId).getState()).isEqualTo("stalled");
+        group.store.refusesConditionalWrites = false;
+        waitUntil(
+                "the cancellation is logged",
+                () -> group.getJob(jobId).getState().equals("cancelled"));
+        assertThat(group.listJobIds()).hasSize(2);
+    }
+
+    /** No leader could delete the uploads of a job that a recovery has dropped. */
+    @Test
+    void startsNoJobBeforeItsSubmissionIsLogged() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            group.store.refusesConditionalWrites = true;
+
+            assertError(group.postJob(request), "store_unreachable", "decision log");
+
+            assertThat(worker.messages).allMatch(message -> message.getTasksCount() == 0);
+            group.store.refusesConditionalWrites = false;
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(group.submitJob(request)).getState())
+                    .isEqualTo("completed");
+        }
+    }
+}

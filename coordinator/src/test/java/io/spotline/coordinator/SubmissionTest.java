@@ -1,0 +1,178 @@
+package io.spotline.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.StorageUris;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The validation, limits and idempotency of job submissions. */
+class SubmissionTest extends SingleMemberFixture {
+    @Test
+    void createsOneJobFromConcurrentRequestsWithOneKey() throws Exception {
+        SubmitRequest request = group.createRequest("output").build();
+        Callable<String> submission = () -> group.submitJob(request.toBuilder());
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<String>> jobIds = executor.invokeAll(Collections.nCopies(8, submission));
+            for (Future<String> jobId : jobIds) {
+                assertThat(group.listJobIds()).containsExactly(jobId.get());
+            }
+        }
+        assertError(
+                group.postJob(request.toBuilder().putArguments("a", "b")),
+                "idempotency_conflict",
+                "key of output");
+    }
+
+    @Test
+    void refusesBadSubmissions() throws Exception {
+        SubmitRequest valid = group.createRequest("output").build();
+        String glob = StorageUris.formatFileUri(directory.resolve("absent/*.txt"));
+        SubmitRequest.Builder missingInput = valid.toBuilder();
+        missingInput
+                .getGraphBuilder()
+                .getStagesBuilder(0)
+                .setSource(Source.newBuilder().setGlob(glob));
+        SubmitRequest.Builder cyclic = valid.toBuilder();
+        cyclic.getGraphBuilder().getStagesBuilder(0).addInputsBuilder();
+        SubmitRequest.Builder escapingSink = valid.toBuilder();
+        escapingSink.getGraphBuilder().getStagesBuilder(0).setOutputName("../other");
+        SubmitRequest.Builder unknownPolicy = valid.toBuilder();
+        unknownPolicy.getOptionsBuilder().setPolicy("fastest");
+        byte[] notZip = "text".getBytes(UTF_8);
+
+        assertError(group.postJob(missingInput), "missing_input", glob);
+        assertError(group.postJob(cyclic), "invalid_graph", "not an earlier stage");
+        assertError(group.postJob(escapingSink), "invalid_graph", "../other");
+        assertError(group.postJob(valid.toBuilder().clearGraph()), "invalid_graph", "no stage");
+        assertError(group.postJob(unknownPolicy), "unknown_policy", "fastest");
+        assertError(group.postJob(valid.toBuilder().setClassName("a.B")), "bad_jar", "a.B");
+        assertError(
+                group.postJob(valid.toBuilder().setJarSha256("0".repeat(64))),
+                "bad_jar",
+                "not been uploaded");
+        assertError(
+                group.postJob(valid.toBuilder().setJarSha256("../x")),
+                "invalid_request",
+                "jar_sha256");
+        assertError(
+                group.postJob(valid.toBuilder().setOutputUri("relative")),
+                "invalid_request",
+                "output_uri");
+        assertError(
+                group.postJob(valid.toBuilder().setOutputUri(group.getStoreUri())),
+                "invalid_request",
+                "own data");
+        assertError(
+                group.postJob(valid.toBuilder().setName("n".repeat(300))),
+                "limit_exceeded",
+                "name");
+        assertError(
+                group.callLeader("POST", "/v1/jobs", notZip), "invalid_request", "SubmitRequest");
+        assertError(
+                group.callLeader("PUT", "/v1/jars/" + TestGroup.computeSha256(notZip), notZip),
+                "bad_jar",
+                "zip");
+        assertError(
+                group.callLeader("PUT", "/v1/jars/" + "0".repeat(64), notZip),
+                "bad_jar",
+                "SHA-256");
+        assertError(group.callLeader("GET", "/v1/jobs/0123"), "not_found", "0123");
+        assertError(group.callLeader("DELETE", "/v1/jobs"), "method_not_allowed", "GET");
+        assertThat(group.listJobIds()).isEmpty();
+    }
+
+    @Test
+    void refusesPlansBeyondTheLimits() throws Exception {
+        SubmitRequest valid = group.createRequest("output").build();
+        Path input = Files.createDirectory(directory.resolve("input"));
+        for (int index = 0; index < 100; index++) {
+            Files.writeString(input.resolve(index + "n".repeat(240)), "line");
+        }
+        Source source = Source.newBuilder().setGlob(StorageUris.formatFileUri(input)).build();
+        Path shortNames = Files.createDirectory(directory.resolve("short"));
+        for (int index = 0; index < 100; index++) {
+            Files.writeString(shortNames.resolve("" + index), "line");
+        }
+        Source shortSource =
+                Source.newBuilder().setGlob(StorageUris.formatFileUri(shortNames)).build();
+
+        assertError(
+                group.postJob(repeatSink(valid, Source.getDefaultInstance(), 20_001)),
+                "limit_exceeded",
+                "the stage count is 20001");
+        assertError(
+                group.postJob(repeatSink(valid, shortSource, 2501)),
+                "limit_exceeded",
+                "the input file count is 250100");
+        assertError(
+                group.postJob(repeatSink(valid, source, 2400)), "limit_exceeded", "the plan size");
+        assertThat(group.listJobIds()).isEmpty();
+    }
+
+    private static SubmitRequest.Builder repeatSink(
+            SubmitRequest request, Source source, int stageCount) {
+        SubmitRequest.Builder repeated = request.toBuilder().clearGraph();
+        for (int index = 0; index < stageCount; index++) {
+            repeated.getGraphBuilder()
+                    .addStages(
+                            request.getGraph().getStages(0).toBuilder()
+                                    .setSource(source)
+                                    .setOutputName("rows" + index));
+        }
+        return repeated;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POST /v1/jobs, 16777217", "PUT /v1/jars/0, 536870913"})
+    void refusesOversizedBodyBeforeItIsSent(String route, long bodyBytes) throws Exception {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {
+            String head =
+                    "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(route, group.credentials.getApiToken(), bodyBytes);
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            assertThat(
+                            new BufferedReader(
+                                            new InputStreamReader(socket.getInputStream(), UTF_8))
+                                    .readLine())
+                    .contains("413");
+        }
+    }
+
+    @Test
+    void asksForARetryWhileItsDiskFails() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        group.stopMember(0);
+        group.startAllMembers();
+        Path temporaryDirectory = group.getDataDirectory(0).resolve("temporary-jars");
+        Files.delete(temporaryDirectory);
+
+        for (var reply :
+                List.of(
+                        group.postJob(request),
+                        group.callLeader("PUT", "/v1/jars/" + request.getJarSha256()))) {
+            assertThat(reply.statusCode()).isEqualTo(503);
+            assertError(reply, "disk_failure", "temporary-jars");
+        }
+
+        Files.createDirectory(temporaryDirectory);
+        assertThat(group.postJob(request).statusCode()).isEqualTo(200);
+    }
+}
