@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,12 @@ record ClusterDescriptor(
         Path temporaryFile = Files.createTempFile(directory, FILE_NAME, null);
         Files.writeString(temporaryFile, GSON.toJson(this));
         Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    String formatCoordinatorAddresses() {
+        return coordinatorAddresses.stream()
+                .map(CoordinatorAddress::toString)
+                .collect(Collectors.joining(","));
     }
 
     /** Returns the variables of all processes; an empty value unsets a variable. */

@@ -12,7 +12,6 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
-import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,14 +19,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A store, coordinators and workers as separate processes of this machine.
@@ -41,20 +35,17 @@ public final class LocalCluster implements AutoCloseable {
 
     public static final String STORE_NAME = "store";
 
-    private static final String AUTOSCALER_NAME = "autoscaler";
+    static final String AUTOSCALER_NAME = "autoscaler";
+
+    private static final String WORKER_PREFIX = "worker-";
     private static final String COORDINATOR_PREFIX = "coordinator-";
-    private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
-    private static final long MIN_FREE_MEMORY_DIRECTORY_BYTES = 2L << 30;
-    private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration START_POLL_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory;
     private final ClusterDescriptor descriptor;
     private final ProcessTable processes;
+    private final ClusterDisks disks;
+    private final ProcessLauncher launcher;
     private final @Nullable Reaper reaper;
-    private Path coordinatorDisksDirectory;
     private @Nullable Path keptLogDirectory;
     private boolean closed;
 
@@ -64,7 +55,8 @@ public final class LocalCluster implements AutoCloseable {
         this.descriptor = descriptor;
         this.reaper = reaper;
         processes = new ProcessTable(directory, reaper);
-        coordinatorDisksDirectory = directory.resolve("disks");
+        disks = new ClusterDisks(directory);
+        launcher = new ProcessLauncher(descriptor, disks, processes);
     }
 
     /**
@@ -145,15 +137,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static String getWorkerName(int slot) {
-        return "worker-" + slot;
+        return WORKER_PREFIX + slot;
     }
 
     private static boolean isWorkerName(String name) {
-        return name.startsWith("worker-");
+        return name.startsWith(WORKER_PREFIX);
     }
 
     public static String getCoordinatorName(int coordinatorIndex) {
         return COORDINATOR_PREFIX + coordinatorIndex;
+    }
+
+    static boolean isCoordinatorName(String name) {
+        return name.startsWith(COORDINATOR_PREFIX);
     }
 
     private static LocalCluster createCluster(
@@ -170,8 +166,9 @@ public final class LocalCluster implements AutoCloseable {
         if (config.remoteGroup == null && !Files.exists(credentialsDirectory)) {
             Credentials.createBundle(credentialsDirectory);
         }
-        Files.createDirectories(directory.resolve("tmp"));
-        return new LocalCluster(directory, descriptor, reaper);
+        LocalCluster cluster = new LocalCluster(directory, descriptor, reaper);
+        Files.createDirectories(cluster.disks.getTemporaryDirectory());
+        return cluster;
     }
 
     /** Starts all processes and, unless the group is remote, waits until they have joined it. */
@@ -186,77 +183,31 @@ public final class LocalCluster implements AutoCloseable {
             startWorker(config.firstSlot + index);
         }
         if (config.remoteGroup == null) {
-            awaitStart(config.workerCount);
+            StartupProbe.awaitStart(this, config.workerCount);
         }
     }
 
     public void startStore() throws IOException {
-        ClusterDescriptor.LocalStore store = descriptor.localStore();
-        if (store == null) {
-            throw new IllegalStateException("the cluster uses the store " + descriptor.storeUri());
-        }
-        startProcess(
-                STORE_NAME,
-                List.of(
-                        "store",
-                        "--port=" + store.port(),
-                        "--bucket=" + BUCKET_NAME,
-                        "--request-log="
-                                + processes.getLogDirectory().resolve("store-requests.log")),
-                descriptor.storeArguments(),
-                List.of());
+        launcher.startStore();
     }
 
     public void startCoordinator(int coordinatorIndex) throws IOException {
-        startProcess(
-                getCoordinatorName(coordinatorIndex),
-                List.of(
-                        "coordinator",
-                        "--address=" + getCoordinatorAddresses().get(coordinatorIndex),
-                        "--coordinators=" + formatCoordinatorAddresses(),
-                        "--credentials=" + descriptor.credentialsDirectory(),
-                        "--store=" + descriptor.storeUri()),
-                descriptor.coordinatorArguments(),
-                List.of());
+        launcher.startCoordinator(coordinatorIndex);
     }
 
     public void startWorker(int slot) throws IOException {
-        startProcess(
-                getWorkerName(slot),
-                List.of(
-                        "worker",
-                        "--coordinators=" + formatCoordinatorAddresses(),
-                        "--credentials=" + descriptor.credentialsDirectory(),
-                        "--pool=" + slot % Trace.POOL_COUNT),
-                descriptor.workerArguments(),
-                descriptor.workerJvmOptions());
+        launcher.startWorker(slot);
     }
 
     public void startAutoscaler() throws IOException {
-        processes.startProcess(
-                AUTOSCALER_NAME,
-                List.of(
-                        Installation.getLauncher().toString(),
-                        "cluster",
-                        "autoscale",
-                        "--cluster=" + directory),
-                Map.of());
+        launcher.startAutoscaler(directory);
     }
 
     /** Kills the processes together. Their disks vanish at once and are freed in the background. */
     public void revokeProcesses(List<String> names) throws IOException, InterruptedException {
         processes.killProcesses(names);
         for (String name : names) {
-            Path disk = getDiskDirectory(name);
-            if (Files.exists(disk)) {
-                Path trashParent =
-                        disk.startsWith(directory)
-                                ? directory.resolve("tmp")
-                                : coordinatorDisksDirectory;
-                Path trashDirectory = Files.createTempDirectory(trashParent, name);
-                Files.move(disk, trashDirectory.resolve(name));
-                Thread.ofPlatform().daemon().start(() -> deleteTrash(trashDirectory));
-            }
+            disks.discardDisk(name);
         }
     }
 
@@ -272,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
                 LocalFiles.deleteTree(getDiskDirectory(name));
             }
         }
-        LocalFiles.deleteTree(directory.resolve("tmp"));
+        LocalFiles.deleteTree(disks.getTemporaryDirectory());
     }
 
     /** Kills all processes and deletes all state, including the cluster's own store. */
@@ -303,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Returns the position of the leader in {@link #getCoordinatorAddresses}. */
+    /** Returns the index of the leader in {@link #getCoordinatorAddresses}. */
     public int findLeaderIndex(ApiClient client) throws IOException, InterruptedException {
         ClusterStatus status = client.getClusterStatus();
         for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
@@ -332,9 +283,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public String formatCoordinatorAddresses() {
-        return getCoordinatorAddresses().stream()
-                .map(CoordinatorAddress::toString)
-                .collect(Collectors.joining(","));
+        return descriptor.formatCoordinatorAddresses();
     }
 
     public ProcessTable getProcesses() {
@@ -355,22 +304,18 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path getDiskDirectory(String processName) {
-        return (processName.startsWith(COORDINATOR_PREFIX)
-                        ? coordinatorDisksDirectory
-                        : directory.resolve("disks"))
-                .resolve(processName);
+        return disks.getDiskDirectory(processName);
     }
 
     /**
-     * Gives the coordinators of this temporary cluster disks in memory, if there is room. On the
+     * Gives the coordinators of this temporary cluster disks in memory, if enough is free. On the
      * workers' disk, each fsync of the Raft log can wait seconds for their writes and deletions.
      * Call it before {@link #startProcesses}.
      */
     public void separateCoordinatorDisks() throws IOException {
-        if (Files.isWritable(MEMORY_DIRECTORY)
-                && MEMORY_DIRECTORY.toFile().getUsableSpace() >= MIN_FREE_MEMORY_DIRECTORY_BYTES) {
-            coordinatorDisksDirectory = Files.createTempDirectory(MEMORY_DIRECTORY, "spotline-");
-            deleteOnClose(coordinatorDisksDirectory);
+        Optional<Path> memoryDirectory = disks.allocateCoordinatorDisksInMemory();
+        if (memoryDirectory.isPresent()) {
+            deleteOnClose(memoryDirectory.get());
         }
     }
 
@@ -405,61 +350,6 @@ public final class LocalCluster implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private void startProcess(
-            String name, List<String> arguments, List<String> options, List<String> jvmOptions)
-            throws IOException {
-        List<String> command = new ArrayList<>(List.of(Installation.getLauncher().toString()));
-        command.addAll(arguments);
-        command.add("--data-directory=" + getDiskDirectory(name));
-        command.addAll(options);
-        Map<String, String> environment = descriptor.createEnvironment();
-        environment.put("TMPDIR", directory.resolve("tmp").toString());
-        environment.put("SPOTLINE_JVM_OPTIONS", String.join(" ", jvmOptions));
-        processes.startProcess(name, command, environment);
-    }
-
-    private void awaitStart(int workerCount) throws IOException, InterruptedException {
-        Instant deadline = Instant.now().plus(START_TIMEOUT);
-        String state = "";
-        try (ApiClient client = createClient(START_POLL_TIMEOUT)) {
-            while (Instant.now().isBefore(deadline)) {
-                processes.checkAllRunning();
-                try {
-                    ClusterStatus status = client.getClusterStatus();
-                    int memberCount = listVoterIds(status).size();
-                    if (status.getWorkersCount() >= workerCount
-                            && memberCount == getCoordinatorAddresses().size()
-                            && status.getStoreReachable()) {
-                        return;
-                    }
-                    state =
-                            "%d of %d workers and %d coordinators have joined; store reachable: %s"
-                                    .formatted(
-                                            status.getWorkersCount(),
-                                            workerCount,
-                                            memberCount,
-                                            status.getStoreReachable());
-                } catch (CommandException e) {
-                    state = String.valueOf(e.getMessage());
-                }
-                Thread.sleep(POLL_INTERVAL);
-            }
-        }
-        throw new CommandException(
-                ExitCode.UNAVAILABLE,
-                "the cluster did not start in %d s: %s"
-                        .formatted(START_TIMEOUT.toSeconds(), state));
-    }
-
-    private static void deleteTrash(Path trashDirectory) {
-        try {
-            LocalFiles.deleteTree(trashDirectory);
-        } catch (IOException e) {
-            // Stopping the cluster deletes the same directory, possibly at this moment.
-            LOGGER.debug("Cannot delete {}", trashDirectory, e);
         }
     }
 }
