@@ -12,9 +12,10 @@ import io.spotline.examples.nightly.NightlyDigests;
 import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.examples.nightly.NightlyPipeline;
 import io.spotline.examples.nightly.Scale;
-import java.nio.file.Files;
+import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.testbed.store.MinioServer;
+import java.net.URI;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,12 +25,15 @@ class MinioIT {
 
     @Test
     void runsNightlyPipelineWithCheckpoints() throws Exception {
-        assumeTrue(TestFiles.isOnPath("minio"), "minio is not on PATH");
+        assumeTrue(MinioServer.isInstalled(), "minio is not on PATH");
         GenerateReads.writeInputs(directory.resolve("input"), Scale.TINY.getPairCount(), 1, true);
-        String address = "127.0.0.1:" + FreePorts.findPorts(1);
+        URI endpoint = URI.create("http://127.0.0.1:" + FreePorts.findPorts(1));
         Launcher launcher =
-                new Launcher(directory).setVariable("AWS_ENDPOINT_URL", "http://" + address);
-        Process minio = startMinio(address);
+                new Launcher(directory).setVariable("AWS_ENDPOINT_URL", endpoint.toString());
+        var accessKey =
+                new AccessKey(
+                        System.getenv("AWS_ACCESS_KEY_ID"), System.getenv("AWS_SECRET_ACCESS_KEY"));
+        MinioServer minio = MinioServer.startServer(directory, endpoint, accessKey, "genomes");
         try {
             waitUntil(
                     "the input is uploaded",
@@ -54,33 +58,8 @@ class MinioIT {
             assertThat(NightlyDigests.computeDigests(directory.resolve("output")))
                     .isEqualTo(NightlyDigests.getExpectedDigests(new InputId(Scale.TINY, 1)));
         } finally {
-            minio.destroyForcibly().waitFor();
+            minio.close();
             launcher.checkCommand("cluster", "down", "--delete");
         }
-    }
-
-    private Process startMinio(String address) throws Exception {
-        // MinIO treats a directory in its data directory as a bucket.
-        Files.createDirectories(directory.resolve("data/genomes"));
-        ProcessBuilder builder =
-                new ProcessBuilder(
-                                "minio",
-                                "server",
-                                "--quiet",
-                                "--certs-dir=certs",
-                                "--address=" + address,
-                                "data")
-                        .directory(directory.toFile())
-                        .redirectErrorStream(true)
-                        .redirectOutput(directory.resolve("minio.log").toFile());
-        builder.environment()
-                .putAll(
-                        Map.of(
-                                "MINIO_ROOT_USER", System.getenv("AWS_ACCESS_KEY_ID"),
-                                "MINIO_ROOT_PASSWORD", System.getenv("AWS_SECRET_ACCESS_KEY"),
-                                "MINIO_UPDATE", "off",
-                                "MINIO_BROWSER", "off",
-                                "MINIO_CALLHOME_ENABLE", "off"));
-        return builder.start();
     }
 }
