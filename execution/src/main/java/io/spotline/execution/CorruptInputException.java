@@ -6,7 +6,6 @@ import java.io.IOException;
 public final class CorruptInputException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    private final int inputIndex;
     private final int segmentIndex;
 
     public CorruptInputException(int inputIndex, int segmentIndex, IOException cause) {
@@ -14,12 +13,7 @@ public final class CorruptInputException extends IOException {
                 "Segment %d of input %d is corrupt: %s"
                         .formatted(segmentIndex, inputIndex, cause.getMessage()),
                 cause);
-        this.inputIndex = inputIndex;
         this.segmentIndex = segmentIndex;
-    }
-
-    public int getInputIndex() {
-        return inputIndex;
     }
 
     /** Returns an index into {@link TaskEnvironment#getInputSegments}. */

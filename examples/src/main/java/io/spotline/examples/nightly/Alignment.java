@@ -9,7 +9,7 @@ import io.spotline.examples.nightly.Pairing.ReadPair;
 import io.spotline.examples.nightly.Seeding.Hit;
 import java.util.Arrays;
 
-/** Stages 11 to 15: places each read. One partitioning by pair serves all of them. */
+/** Stages 11 to 15: aligns each read. One partitioning by pair serves all of them. */
 final class Alignment {
     private static final int MAX_DISTANCE = 8;
     private static final long NO_CANDIDATE = Long.MAX_VALUE;

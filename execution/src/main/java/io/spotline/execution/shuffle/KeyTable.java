@@ -18,10 +18,6 @@ public final class KeyTable {
     private byte[] keyBytes = new byte[Bytes.PADDING_BYTES];
     private int keyCount;
 
-    public int getKeyCount() {
-        return keyCount;
-    }
-
     /** Returns the index of the builder's key, or a negative number to pass to {@link #addKey}. */
     public int findKey(EntryBuilder key) {
         long word = key.getKeyWord();

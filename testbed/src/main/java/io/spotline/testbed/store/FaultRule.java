@@ -1,6 +1,5 @@
 package io.spotline.testbed.store;
 
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -59,9 +58,5 @@ public record FaultRule(
     /** Pass {@link Integer#MAX_VALUE} for all requests until the rules are cleared. */
     public FaultRule withCount(int newCount) {
         return new FaultRule(method, keyPattern, action, skip, newCount, delayMillis);
-    }
-
-    public FaultRule withDelay(Duration delay) {
-        return new FaultRule(method, keyPattern, action, skip, count, delay.toMillis());
     }
 }

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -99,16 +98,6 @@ public final class StoreServer implements AutoCloseable {
     /** Returns the settings of a client in this process. */
     public S3Config getS3Config() {
         return S3Config.createDefault().withEndpoint(getEndpoint(), config.accessKey());
-    }
-
-    /** Returns the environment variables that point another process at this server. */
-    public Map<String, String> getClientEnvironment() {
-        return Map.of(
-                "AWS_ENDPOINT_URL", getEndpoint().toString(),
-                "AWS_ACCESS_KEY_ID", config.accessKey().id(),
-                "AWS_SECRET_ACCESS_KEY", config.accessKey().secret(),
-                "AWS_REGION", REGION,
-                "AWS_EC2_METADATA_DISABLED", "true");
     }
 
     /** Closes all connections. Requests in progress, including held ones, get no reply. */
