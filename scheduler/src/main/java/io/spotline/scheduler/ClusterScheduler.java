@@ -145,6 +145,7 @@ public final class ClusterScheduler implements Scheduler {
                     workerEvents.applyFetch(worker, event.getStartedAttemptId(), true);
             case TASK_SUCCEEDED -> {
                 workerEvents.applySuccess(worker, event.getTaskSucceeded());
+                parts.copyBatcher.recordCompletion();
                 sizer.applySuccess(event.getTaskSucceeded());
             }
             case SOURCE_READ -> sizer.applySourceRead(event.getSourceRead());

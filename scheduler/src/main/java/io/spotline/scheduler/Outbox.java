@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Collects the commands of one scheduling pass, with one message per worker. Holds the time. */
 final class Outbox {
@@ -36,6 +37,11 @@ final class Outbox {
 
     LeaderMessage.Builder getMessage(WorkerState worker) {
         return messagesByWorker.computeIfAbsent(worker, _ -> LeaderMessage.newBuilder());
+    }
+
+    /** Returns the workers that already have a message in this pass. */
+    Set<WorkerState> getRecipients() {
+        return messagesByWorker.keySet();
     }
 
     void discardMessage(WorkerState worker) {

@@ -49,18 +49,19 @@ final class Replicator {
         private int outgoingCount;
     }
 
-    private final Set<WorkerState> readyDestinations = new LinkedHashSet<>();
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
 
     /** Partitions for which no destination was found or a copy failed, until the next retry. */
     private final Set<Partition> deferredPartitions = new LinkedHashSet<>();
 
     private final CopyPlacement placement;
+    private final CopyBatcher batcher;
     private final Outbox outbox;
     private long sequenceNumber;
 
-    Replicator(CopyPlacement placement, Outbox outbox) {
+    Replicator(CopyPlacement placement, CopyBatcher batcher, Outbox outbox) {
         this.placement = placement;
+        this.batcher = batcher;
         this.outbox = outbox;
     }
 
@@ -110,7 +111,7 @@ final class Replicator {
         if (copy != null) {
             Partition partition = copy.partition();
             endpoint.incomingBytes -= partition.storedBytes;
-            readyDestinations.add(destination);
+            batcher.addDestination(destination);
             copy.source().copies.outgoingCount--;
             partition.plannedHolders =
                     ImmutableLists.removeElement(partition.plannedHolders, destination);
@@ -122,13 +123,12 @@ final class Replicator {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
             planCopies(partition);
         }
-        for (WorkerState destination : readyDestinations) {
+        for (WorkerState destination : batcher.takeDueDestinations()) {
             Endpoint endpoint = destination.copies;
             while (!endpoint.queue.isEmpty() && hasCapacity(endpoint)) {
                 startCopy(endpoint.queue.remove().partition(), destination, endpoint);
             }
         }
-        readyDestinations.clear();
     }
 
     private void planCopies(Partition partition) {
@@ -149,7 +149,7 @@ final class Replicator {
             partition.plannedHolders =
                     ImmutableLists.addElement(partition.plannedHolders, destination);
             destination.copies.queue.add(new PlannedCopy(partition, rank++, sequenceNumber++));
-            readyDestinations.add(destination);
+            batcher.addDestination(destination);
         }
     }
 

@@ -12,6 +12,7 @@ final class SchedulerParts {
     final CopyPlacement placement = new CopyPlacement(fleet, estimator);
     final LocationPublisher locations;
     final Attempts attempts;
+    final CopyBatcher copyBatcher;
     final Replicator replicator;
     final JobProgress progress;
     final PartitionCatalog catalog;
@@ -26,7 +27,8 @@ final class SchedulerParts {
         outbox = new Outbox(leaderEpoch);
         locations = new LocationPublisher(outbox);
         attempts = new Attempts(fleet, lineage, locations, outbox);
-        replicator = new Replicator(placement, outbox);
+        copyBatcher = new CopyBatcher(fleet, outbox);
+        replicator = new Replicator(placement, copyBatcher, outbox);
         progress = new JobProgress(lineage, outbox);
         catalog = new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
         checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
