@@ -34,20 +34,30 @@ final class DiskReclaimer {
     private static final double FAILING_WORKER_SHARE = 0.3;
     private static final double RESCAN_SHARE = 0.01;
 
+    /** One checkpoint can make millions of copies obsolete, and no task is leased during a pass. */
+    static final int MAX_DELETIONS_PER_INTERVAL = 25_000;
+
+    static final long DELETION_INTERVAL_MICROS = 200_000;
+
     private final Fleet fleet;
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final CopyPlacement placement;
+    private final Outbox outbox;
+    private long intervalEndMicros;
+    private int deletionCount;
 
     DiskReclaimer(
             Fleet fleet,
             PartitionCatalog catalog,
             CheckpointTransfers checkpoints,
-            CopyPlacement placement) {
+            CopyPlacement placement,
+            Outbox outbox) {
         this.fleet = fleet;
         this.catalog = catalog;
         this.checkpoints = checkpoints;
         this.placement = placement;
+        this.outbox = outbox;
     }
 
     void deleteObsoleteStages(JobRun job) {
@@ -55,15 +65,27 @@ final class DiskReclaimer {
             StageRun stage = stages.next();
             checkpoints.releaseCheckpoint(stage);
             // The repair of a corrupt checkpoint can bring an obsolete stage back for a while.
-            if (!stage.hasActiveReader()) {
-                stage.partitions.forEach(
-                        partition ->
-                                partition.holders.forEach(
-                                        holder -> catalog.deleteCopy(partition, holder)));
+            if (!stage.hasActiveReader() && deleteCopies(stage)) {
                 placement.removeStage(stage);
                 stages.remove();
             }
         }
+    }
+
+    /** Deletes as many copies as the rate limit allows, and returns whether none remains. */
+    private boolean deleteCopies(StageRun stage) {
+        if (outbox.getNowMicros() >= intervalEndMicros) {
+            intervalEndMicros = outbox.getNowMicros() + DELETION_INTERVAL_MICROS;
+            deletionCount = 0;
+        }
+        for (Partition partition : stage.partitions) {
+            if (deletionCount >= MAX_DELETIONS_PER_INTERVAL) {
+                return false;
+            }
+            deletionCount += partition.holders.size();
+            partition.holders.forEach(holder -> catalog.deleteCopy(partition, holder));
+        }
+        return true;
     }
 
     /** A disk with nothing to evict is scanned again only after its content has changed. */

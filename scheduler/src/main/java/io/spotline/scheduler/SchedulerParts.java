@@ -36,7 +36,7 @@ final class SchedulerParts {
                 new ProtectionPlanner(fleet, estimator, bandwidth, replicator, checkpoints, outbox);
         dispatcher = new TaskDispatcher(fleet, attempts, planner.copyCosts, outbox);
         speculator = new Speculator(fleet, attempts, outbox);
-        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
         accountant = new Accountant(jobs, fleet, outbox);
     }
 }
