@@ -44,6 +44,8 @@ final class SchedulerLoop {
     private final LeaderClock clock;
     private final RecordAppender appender;
     private final RecordFeed feed;
+    private final LeaderMessage invitation;
+    private final MessagePacer pacer = new MessagePacer();
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
     private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId =
             new HashMap<>();
@@ -82,8 +84,13 @@ final class SchedulerLoop {
         try {
             feed.deliverRecords(retainedRecords);
             while (true) {
-                scheduler.schedule(clock.getNowMicros()).forEach(this::executeCommand);
-                Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
+                LocationEncoder encoder = new LocationEncoder();
+                for (SchedulerCommand command : scheduler.schedule(clock.getNowMicros())) {
+                    executeCommand(command, encoder);
+                }
+                long timeoutMicros =
+                        Math.min(config.tickMicros(), pacer.sendDueMessages(clock.getNowMicros()));
+                Runnable first = actions.poll(timeoutMicros, TimeUnit.MICROSECONDS);
                 if (first != null) {
                     batch.add(first);
                     actions.drainTo(batch, MAX_BATCH_SIZE);
@@ -97,12 +104,14 @@ final class SchedulerLoop {
         }
     }
 
-    private void executeCommand(SchedulerCommand command) {
+    private void executeCommand(SchedulerCommand command, LocationEncoder encoder) {
         switch (command) {
             case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
                 ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
                 if (connection != null) {
-                    sendMessage(connection, addResolvedPosition(workerId, message));
+                    sendMessage(
+                            connection,
+                            encoder.encodeLocations(addResolvedPosition(workerId, message)));
                 }
             }
             case SchedulerCommand.ProposeRecords(var records) -> appender.proposeRecords(records);
@@ -112,17 +121,16 @@ final class SchedulerLoop {
     }
 
     /** One job start fits in a message, but those of all jobs together may not. */
-    private static void sendMessage(
-            ControlConnection<LeaderMessage> connection, LeaderMessage message) {
+    private void sendMessage(ControlConnection<LeaderMessage> connection, LeaderMessage message) {
         if (message.getStartedJobsCount() == 0
                 || message.getSerializedSize() <= MessageCodec.MAX_MESSAGE_BYTES) {
-            connection.sendMessage(message);
+            pacer.sendMessage(connection, message);
             return;
         }
         for (JobStart start : message.getStartedJobsList()) {
-            connection.sendMessage(LeaderMessage.newBuilder().addStartedJobs(start).build());
+            pacer.sendMessage(connection, LeaderMessage.newBuilder().addStartedJobs(start).build());
         }
-        connection.sendMessage(message.toBuilder().clearStartedJobs().build());
+        pacer.sendMessage(connection, message.toBuilder().clearStartedJobs().build());
     }
 
     /** Tells a worker from which records its next work derives, if that has changed. */
