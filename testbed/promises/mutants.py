@@ -109,9 +109,9 @@ MUTANTS = {
         "worker_kill",
     ),
     "failover": Mutant(
-        "WorkerEvents",
-        "catalog.acceptPartition(partition, info, worker);",
-        "",
+        "ClusterScheduler",
+        "registerWorker(registration);",
+        "registerWorker(registration.toBuilder().clearPartitions().clearStageInventories().build());",
         "coordinator_kill",
     ),
     "stalls": Mutant(

@@ -31,6 +31,7 @@ public final class ClusterScheduler implements Scheduler {
     private final Fleet fleet;
     private final Outbox outbox;
     private final WorkerEvents workerEvents;
+    private final InventoryQueue inventories;
     private final WorkerLifecycle lifecycle;
     private final FleetSizer sizer;
     private final Forecaster forecaster;
@@ -62,6 +63,7 @@ public final class ClusterScheduler implements Scheduler {
         fleet = parts.fleet;
         outbox = parts.outbox;
         workerEvents = new WorkerEvents(jobsById, parts);
+        inventories = new InventoryQueue(jobsById, parts);
         lifecycle = new WorkerLifecycle(jobsById, parts);
         sizer = new FleetSizer(config, jobsById, parts, lifecycle);
         forecaster = new Forecaster(config.autoscaling(), parts);
@@ -85,6 +87,7 @@ public final class ClusterScheduler implements Scheduler {
                 startLeading();
                 WorkerState worker = fleet.findWorker(workerId);
                 if (worker != null) {
+                    inventories.adoptCopies();
                     lifecycle.removeWorker(worker);
                     hasFleetChanged = true;
                 } else if (grace != null) {
@@ -122,7 +125,9 @@ public final class ClusterScheduler implements Scheduler {
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
         hasFleetChanged = true;
         workerEvents.adoptInventory(worker, registration);
+        inventories.addInventories(worker, registration.getStageInventoriesList());
         if (grace == null) {
+            inventories.adoptCopies();
             subscribeAdoptedAttempts(worker);
         } else if (grace.noteRegistration(worker.id, outbox.getNowMicros())) {
             fleet.markRecorded(worker);
@@ -152,11 +157,14 @@ public final class ClusterScheduler implements Scheduler {
             case TASK_FAILED -> workerEvents.applyFailure(worker, event.getTaskFailed());
             case TRANSFER_FINISHED ->
                     workerEvents.applyTransfer(worker, event.getTransferFinished());
-            case CORRUPT_PARTITION ->
-                    workerEvents.applyCorruption(worker, event.getCorruptPartition());
-            case PEER_UNREACHABLE ->
-                    lifecycle.reportUnreachablePeer(
-                            worker, event.getPeerUnreachable().getWorkerId());
+            case CORRUPT_PARTITION -> {
+                inventories.adoptCopies();
+                workerEvents.applyCorruption(worker, event.getCorruptPartition());
+            }
+            case PEER_UNREACHABLE -> {
+                inventories.adoptCopies();
+                lifecycle.reportUnreachablePeer(worker, event.getPeerUnreachable().getWorkerId());
+            }
             case NOTICE -> {
                 lifecycle.startDrain(worker, event.getNotice());
                 parts.planner.requestEvaluation();
@@ -283,6 +291,7 @@ public final class ClusterScheduler implements Scheduler {
         if (grace != null && grace.isOver(nowMicros)) {
             grace.recordLosses(parts.estimator, lifecycle, nowMicros);
             grace = null;
+            inventories.adoptCopies();
             fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
         }
         if (grace == null) {

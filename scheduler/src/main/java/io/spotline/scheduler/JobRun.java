@@ -124,11 +124,13 @@ final class JobRun {
     }
 
     /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
+    @Nullable StageRun findStage(int stageIndex) {
+        return stageIndex >= 0 && stageIndex < stages.size() ? stages.get(stageIndex) : null;
+    }
+
     @Nullable Partition findPartition(PartitionKey key) {
-        if (key.getStageIndex() < 0 || key.getStageIndex() >= stages.size()) {
-            return null;
-        }
-        List<Partition> partitions = stages.get(key.getStageIndex()).partitions;
+        StageRun stage = findStage(key.getStageIndex());
+        List<Partition> partitions = stage == null ? List.of() : stage.partitions;
         int index = key.getPartitionIndex();
         return index >= 0 && index < partitions.size() ? partitions.get(index) : null;
     }

@@ -37,7 +37,7 @@ final class PartitionCatalog {
         if (!partition.hasResult) {
             JobProgress.recordResult(partition, info);
         } else if (partition.digest != info.getDigest()) {
-            progress.failJob(stage.job, describeNondeterminism(partition, info));
+            rejectDigest(partition, info.getDigest());
             return;
         }
         if (stage.isSink()) {
@@ -45,19 +45,35 @@ final class PartitionCatalog {
                 partition.objectId = info.getObjectId();
             }
             lineage.markChanged(partition);
+            cancelRedundantAttempts(partition);
         } else {
-            addHolder(partition, worker);
+            acceptCopy(partition, worker);
         }
-        if (partition.isAvailable()) {
+    }
+
+    /** Accepts a copy whose digest the caller has checked. {@code partition} is not of a sink. */
+    void acceptCopy(Partition partition, WorkerState worker) {
+        addHolder(partition, worker);
+        cancelRedundantAttempts(partition);
+    }
+
+    /** Fails the job, because {@code digest} differs from that of the partition's first result. */
+    void rejectDigest(Partition partition, long digest) {
+        progress.failJob(partition.stage.job, describeNondeterminism(partition, digest));
+    }
+
+    private void cancelRedundantAttempts(Partition partition) {
+        if (!partition.attempts.isEmpty() && partition.isAvailable()) {
             partition.attempts.forEach(attempts::cancelAttempt);
         }
     }
 
     void addHolder(Partition partition, WorkerState worker) {
-        if (worker.partitions.add(partition)) {
+        if (!partition.holders.contains(worker)) {
             worker.storedBytes += partition.storedBytes;
             partition.stage.holderCount++;
             partition.holders = ImmutableLists.addElement(partition.holders, worker);
+            worker.partitions.addPartition(partition);
             if (!partition.stage.isRetained()) {
                 partition.stage.job.obsoleteStages.add(partition.stage);
             }
@@ -66,10 +82,11 @@ final class PartitionCatalog {
     }
 
     void removeHolder(Partition partition, WorkerState worker) {
-        if (worker.partitions.remove(partition)) {
+        if (partition.holders.contains(worker)) {
             worker.storedBytes -= partition.storedBytes;
             partition.stage.holderCount--;
             partition.holders = ImmutableLists.removeElement(partition.holders, worker);
+            worker.partitions.recordRemoval();
             announceHolders(partition, partition.holders.isEmpty());
         }
     }
@@ -88,7 +105,7 @@ final class PartitionCatalog {
         replicator.markChanged(partition);
     }
 
-    private static Failure describeNondeterminism(Partition partition, PartitionInfo info) {
+    private static Failure describeNondeterminism(Partition partition, long digest) {
         Stage plan = partition.stage.plan;
         String operatorNames = String.join(", ", plan.getOperatorNamesList());
         return Failure.newBuilder()
@@ -99,7 +116,7 @@ final class PartitionCatalog {
                                 partition.index,
                                 partition.stage,
                                 Identifiers.formatId(partition.digest),
-                                Identifiers.formatId(info.getDigest()),
+                                Identifiers.formatId(digest),
                                 operatorNames))
                 .setStageName(plan.getName())
                 .setOperatorName(operatorNames)

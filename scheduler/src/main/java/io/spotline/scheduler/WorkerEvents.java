@@ -182,7 +182,7 @@ final class WorkerEvents {
             return;
         }
         worker.quarantinedPartitions.remove(partition);
-        if (worker.partitions.contains(partition)) {
+        if (partition.holders.contains(worker)) {
             JobRun job = partition.stage.job;
             job.counters.setCorruptPartitionCount(job.counters.getCorruptPartitionCount() + 1);
             outbox.logMessage(

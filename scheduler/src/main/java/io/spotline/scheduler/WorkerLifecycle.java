@@ -107,7 +107,8 @@ final class WorkerLifecycle {
         parts.checkpoints.removeWorker(worker);
         parts.replicator.withdrawSource(worker);
         parts.replicator.withdrawDestination(worker);
-        List.copyOf(worker.partitions)
+        worker.partitions.stream()
+                .toList()
                 .forEach(partition -> parts.catalog.removeHolder(partition, worker));
         if (!jobsById.isEmpty()) {
             for (WorkerState other : fleet.getWorkers()) {
@@ -199,7 +200,7 @@ final class WorkerLifecycle {
                                     outbox.getNowMicros()
                                             + (QUARANTINE_MICROS
                                                     << Math.min(worker.quarantineCount++, 10)));
-                            worker.quarantinedPartitions.addAll(worker.partitions);
+                            worker.partitions.forEach(worker.quarantinedPartitions::add);
                             detachWorker(worker);
                         });
     }

@@ -24,7 +24,7 @@ final class WorkerState {
     final int sequenceNumber;
 
     final Map<Long, Attempt> attemptsById = new LinkedHashMap<>();
-    final Set<Partition> partitions = new LinkedHashSet<>();
+    final HeldPartitions partitions = new HeldPartitions(this);
 
     boolean isRegistered = true;
 
@@ -83,7 +83,7 @@ final class WorkerState {
     }
 
     void removeJob(JobRun job) {
-        partitions.removeIf(partition -> partition.stage.job == job);
+        partitions.removeJob(job);
         quarantinedPartitions.removeIf(partition -> partition.stage.job == job);
         storedBytes = partitions.stream().mapToLong(partition -> partition.storedBytes).sum();
     }

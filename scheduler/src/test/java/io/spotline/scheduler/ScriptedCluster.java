@@ -9,6 +9,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SourceTask;
@@ -44,6 +45,7 @@ final class ScriptedCluster {
     final Deque<Lease> leases = new ArrayDeque<>();
     final List<MetadataRecord> records = new ArrayList<>();
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
+    final List<PartitionKey> deletedKeys = new ArrayList<>();
     boolean commitsRecords = true;
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
@@ -82,13 +84,18 @@ final class ScriptedCluster {
     }
 
     void addWorker(long workerId, int slotCount, long launchMicros) {
-        Registration.Builder registration =
-                Registration.newBuilder()
-                        .setPeer(Peer.newBuilder().setWorkerId(workerId))
-                        .setSlotCount(slotCount)
-                        .setLaunchMicros(launchMicros)
-                        .setLeaderEpoch(leaderEpoch - 1)
-                        .setPool("pool-" + workerId % 2);
+        registerWorker(createRegistration(workerId, slotCount).setLaunchMicros(launchMicros));
+    }
+
+    Registration.Builder createRegistration(long workerId, int slotCount) {
+        return Registration.newBuilder()
+                .setPeer(Peer.newBuilder().setWorkerId(workerId))
+                .setSlotCount(slotCount)
+                .setLeaderEpoch(leaderEpoch - 1)
+                .setPool("pool-" + workerId % 2);
+    }
+
+    void registerWorker(Registration.Builder registration) {
         deliverEvent(new SchedulerEvent.WorkerRegistered(registration.build()));
     }
 
@@ -146,10 +153,14 @@ final class ScriptedCluster {
                                 TaskSucceeded.newBuilder()
                                         .setAttemptId(lease.task().getAttemptId())
                                         .setPartition(info));
+        reportEvent(lease.workerId(), event);
+        return lease;
+    }
+
+    void reportEvent(long workerId, WorkerEvent.Builder event) {
         deliverEvent(
                 new SchedulerEvent.WorkerReported(
-                        lease.workerId(), WorkerReport.newBuilder().addEvents(event).build()));
-        return lease;
+                        workerId, WorkerReport.newBuilder().addEvents(event).build()));
     }
 
     void finishStagesBefore(int stageIndex) {
@@ -184,6 +195,7 @@ final class ScriptedCluster {
                             lease ->
                                     message.getCancelledAttemptIdsList()
                                             .contains(lease.task().getAttemptId()));
+                    deletedKeys.addAll(message.getDeletedPartitionsList());
                     message.getTasksList().forEach(task -> leases.add(new Lease(workerId, task)));
                     transfersByWorkerId
                             .computeIfAbsent(workerId, _ -> new ArrayList<>())

@@ -1,5 +1,6 @@
 package io.spotline.worker;
 
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StatePosition;
@@ -37,7 +38,7 @@ final class LeaderSession implements EventSink {
 
     /** The rest of the worker. Called on the worker loop. */
     interface Owner {
-        Registration.Builder createRegistration();
+        Registration.Builder createRegistration(List<CompletedStages> completedStages);
 
         /** Called after the registration has been sent, so events can follow it. */
         void handleRegistrationSent();
@@ -123,24 +124,27 @@ final class LeaderSession implements EventSink {
     }
 
     /** A later epoch replaces a leader that is paused or cut off, without waiting for a timeout. */
-    private void handleInvitation(ControlConnection<WorkerMessage> connection, long epoch) {
+    private void handleInvitation(
+            ControlConnection<WorkerMessage> connection, LeaderMessage invitation) {
+        long epoch = invitation.getInvitationEpoch();
         if (epoch < highestEpoch) {
             LOG.info("Declining invitationEpoch={}, which is below {}", epoch, highestEpoch);
         } else if (registeredConnection == null || epoch > invitationEpoch) {
             if (!connection.equals(registeredConnection)) {
                 abandonConnection();
-                sendRegistration(connection);
+                sendRegistration(connection, invitation.getCompletedStagesList());
             }
             invitationEpoch = epoch;
         }
     }
 
-    private void sendRegistration(ControlConnection<WorkerMessage> connection) {
+    private void sendRegistration(
+            ControlConnection<WorkerMessage> connection, List<CompletedStages> completedStages) {
         registeredConnection = connection;
         connection.sendMessage(
                 WorkerMessage.newBuilder()
                         .setRegistration(
-                                owner.createRegistration()
+                                owner.createRegistration(completedStages)
                                         .setLeaderEpoch(highestEpoch)
                                         .setResolvedPosition(resolvedPosition))
                         .build());
@@ -152,7 +156,7 @@ final class LeaderSession implements EventSink {
             ControlConnection<WorkerMessage> connection,
             LeaderMessage message) {
         if (message.getInvitationEpoch() > 0) {
-            handleInvitation(connection, message.getInvitationEpoch());
+            handleInvitation(connection, message);
         } else if (message.hasNotLeader()) {
             followHint(message.getNotLeader().getLeaderAddress());
         } else if (connection.equals(registeredConnection)) {

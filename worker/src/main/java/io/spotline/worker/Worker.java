@@ -1,6 +1,7 @@
 package io.spotline.worker;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -244,7 +246,7 @@ public final class Worker implements AutoCloseable {
 
     private final class SessionOwner implements LeaderSession.Owner {
         @Override
-        public Registration.Builder createRegistration() {
+        public Registration.Builder createRegistration(List<CompletedStages> completedStages) {
             Registration.Builder registration =
                     Registration.newBuilder()
                             .setPeer(createPeer())
@@ -258,7 +260,7 @@ public final class Worker implements AutoCloseable {
             if (noticeDeadlineNanos.isPresent()) {
                 registration.setNotice(createNotice());
             }
-            dispatcher.describeState(registration);
+            dispatcher.describeState(registration, completedStages);
             return registration;
         }
 

@@ -4,11 +4,13 @@ import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.NOTICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.NotLeader;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.StageInventory;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.transport.ControlTimeouts;
@@ -74,6 +76,33 @@ class LeaderSessionTest extends TestCluster {
             assertThat(silent.awaitRegistration().registration().getPeer())
                     .isEqualTo(unanswered.registration().getPeer());
         }
+    }
+
+    @Test
+    void registersOnlyIndexesAndDigestsOfCompletedStages() throws Exception {
+        Node node = startNode();
+        PartitionInfo partition = runSourceTask(node, 1, LINES);
+        int stageIndex = partition.getKey().getStageIndex();
+        leader.setStandbyReply(
+                LeaderMessage.newBuilder()
+                        .setInvitationEpoch(101)
+                        .addCompletedStages(
+                                CompletedStages.newBuilder()
+                                        .setJobId(JOB_ID)
+                                        .addStageIndexes(stageIndex)));
+        node.session().connection().close();
+
+        Registration registration = leader.acceptRegistration(2).registration();
+
+        assertThat(registration.getPartitionsList()).isEmpty();
+        assertThat(registration.getStageInventoriesList())
+                .containsExactly(
+                        StageInventory.newBuilder()
+                                .setJobId(JOB_ID)
+                                .setStageIndex(stageIndex)
+                                .addPartitionIndexes(1)
+                                .addDigests(partition.getDigest())
+                                .build());
     }
 
     @Test

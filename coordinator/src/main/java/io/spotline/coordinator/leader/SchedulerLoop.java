@@ -2,8 +2,10 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.Inventories;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
@@ -72,6 +74,18 @@ final class SchedulerLoop {
                 new RecordFeed(
                         decisions,
                         record -> handleEvent(new SchedulerEvent.RecordCommitted(record)));
+        // runLoop delivers at least these records before the first registration.
+        List<MetadataRecord> records =
+                state.getRecordsAfter(0).stream().map(StateRecord::getRecord).toList();
+        invitation =
+                LeaderMessage.newBuilder()
+                        .setInvitationEpoch(config.leaderEpoch())
+                        .addAllCompletedStages(Inventories.listCompletedStages(records))
+                        .build();
+    }
+
+    LeaderMessage getInvitation() {
+        return invitation;
     }
 
     long getLeaderEpoch() {

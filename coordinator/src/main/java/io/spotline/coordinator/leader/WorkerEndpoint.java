@@ -76,11 +76,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
 
     private void answerStandby(ControlConnection<LeaderMessage> connection) {
         connection.sendMessage(
-                currentLoop == null
-                        ? createRedirect()
-                        : LeaderMessage.newBuilder()
-                                .setInvitationEpoch(currentLoop.getLeaderEpoch())
-                                .build());
+                currentLoop == null ? createRedirect() : currentLoop.getInvitation());
     }
 
     private LeaderMessage createRedirect() {

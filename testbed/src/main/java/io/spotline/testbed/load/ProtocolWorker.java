@@ -1,5 +1,7 @@
 package io.spotline.testbed.load;
 
+import io.spotline.protocol.Inventories;
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
@@ -86,7 +88,8 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         }
     }
 
-    private void sendRegistration(ControlConnection<WorkerMessage> newConnection) {
+    private void sendRegistration(
+            ControlConnection<WorkerMessage> newConnection, List<CompletedStages> completedStages) {
         abandonConnection();
         report.clear();
         connection = newConnection;
@@ -97,8 +100,8 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
                         .setSlotCount(1)
                         .setDiskBudgetBytes(1L << 40)
                         .setLeaderEpoch(leaderEpoch)
-                        .addAllPartitions(partitions.values())
                         .addAllJobIds(jobsById.keySet());
+        Inventories.addPartitions(registration, partitions.values(), completedStages);
         for (TaskSpec task : tasks) {
             registration.addTasks(
                     RunningTask.newBuilder()
@@ -134,7 +137,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         long epoch = message.getInvitationEpoch();
         if (epoch > leaderEpoch || (epoch == leaderEpoch && epoch > 0 && connection == null)) {
             leaderEpoch = epoch;
-            sendRegistration(sourceConnection);
+            sendRegistration(sourceConnection, message.getCompletedStagesList());
         }
         if (!sourceConnection.equals(connection)) {
             return;

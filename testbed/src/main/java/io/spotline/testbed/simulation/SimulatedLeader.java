@@ -1,6 +1,8 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.Inventories;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
@@ -41,6 +43,7 @@ final class SimulatedLeader {
     private final List<Runnable> requestsAwaitingLeader = new ArrayList<>();
     private final List<Long> exitedWorkerIds = new ArrayList<>();
     private @Nullable Scheduler scheduler;
+    private List<CompletedStages> completedStages = List.of();
     private long leaderEpoch;
     private long lastScheduleMicros;
     private boolean hasNewEvents;
@@ -61,6 +64,11 @@ final class SimulatedLeader {
 
     int getUsableWorkerCount() {
         return scheduler == null ? 0 : scheduler.getUsableWorkerCount();
+    }
+
+    /** Returns the stages that the latest leader's invitation lists. */
+    List<CompletedStages> getCompletedStages() {
+        return completedStages;
     }
 
     int getConnectionCount() {
@@ -85,6 +93,7 @@ final class SimulatedLeader {
                                 cluster.fleet.autoscaling()));
         cluster.checker.noteElection();
         lastScheduleMicros = clock.getNowMicros() - tickMicros;
+        completedStages = Inventories.listCompletedStages(log.getRetainedRecords());
         log.getRetainedRecords().forEach(this::deliverRecord);
         if (!cluster.store.isReachable()) {
             noteStoreReachability();

@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.Inventories;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionKey;
@@ -326,9 +327,12 @@ final class SimulatedWorker {
                         .setDiskBudgetBytes((long) cluster.fleet.diskBudgetBytes())
                         .setUptimeMicros(cluster.clock.getNowMicros() - startMicros)
                         .setLeaderEpoch(leaderEpoch);
-        for (WorkerDisk.Replica replica : disk.getReplicas()) {
-            registration.addPartitions(replica.content.createInfo(replica.objectId));
-        }
+        Inventories.addPartitions(
+                registration,
+                disk.getReplicas().stream()
+                        .map(replica -> replica.content.createInfo(replica.objectId))
+                        .toList(),
+                cluster.leader.getCompletedStages());
         for (TaskAttempt attempt : tasks.getAttempts()) {
             registration
                     .addTasksBuilder()

@@ -1,6 +1,8 @@
 package io.spotline.worker.task;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.Inventories;
+import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
@@ -56,10 +58,11 @@ public final class CommandDispatcher {
     }
 
     /** Adds the jobs, the running tasks and the inventory to {@code registration}. */
-    public void describeState(Registration.Builder registration) {
-        registration
-                .addAllJobIds(jobsById.keySet())
-                .addAllPartitions(context.partitions().listPartitions());
+    public void describeState(
+            Registration.Builder registration, List<CompletedStages> completedStages) {
+        registration.addAllJobIds(jobsById.keySet());
+        Inventories.addPartitions(
+                registration, context.partitions().listPartitions(), completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
     }
 
