@@ -28,8 +28,6 @@ final class TaskDispatcher {
     private final Map<StageRun, Map<WorkerState, Deque<Partition>>> localTasksByStage =
             new HashMap<>();
 
-    private static final String VARIANT = System.getenv().getOrDefault("QUEUE", "");
-
     private final Fleet fleet;
     private final Attempts attempts;
     private final CopyCostEstimator copyCosts;
@@ -110,22 +108,12 @@ final class TaskDispatcher {
                     // that frees up earlier on another. But no slot frees up while another job
                     // keeps
                     // the queues full.
-                    boolean allowsQueueing =
-                            isContended
-                                    || VARIANT.contains("last")
-                                    || runnableCount > fleet.getSlotCount() / 2
-                                    || current.isCompleted;
-                    int queueDepth = allowsQueueing ? 1 : 0;
-                    int depth = current.depth;
-                    if (VARIANT.contains("deep") && runnableCount > fleet.getSlotCount() * 3 / 2) {
-                        queueDepth = 2;
-                    }
-                    if (VARIANT.contains("side")
-                            && job.runningStages.stream()
-                                    .anyMatch(other -> !other.attempts.isEmpty() && other.depth > depth + 2)) {
-                        queueDepth = 0;
-                    }
-                    WorkerState worker = chooseWorker(current, queueDepth);
+                    WorkerState worker =
+                            chooseWorker(
+                                    current,
+                                    isContended
+                                            || runnableCount > fleet.getSlotCount() / 2
+                                            || current.isCompleted);
                     if (worker == null) {
                         return false;
                     }
@@ -160,7 +148,7 @@ final class TaskDispatcher {
     /** Leases one task to the least loaded worker that holds its input and has room. */
     private boolean leaseLocalTask(StageRun stage) {
         for (WorkerState worker : fleet.getWorkersByLoad()) {
-            if (worker.load >= getCapacity(worker, VARIANT.contains("deep") ? 2 : 1)) {
+            if (worker.load >= getCapacity(worker, true)) {
                 return false;
             }
             Partition task =
@@ -186,8 +174,8 @@ final class TaskDispatcher {
         return null;
     }
 
-    private static int getCapacity(WorkerState worker, int queueDepth) {
-        return worker.slotCount + queueDepth * Math.ceilDiv(worker.slotCount, 2);
+    private static int getCapacity(WorkerState worker, boolean allowsQueueing) {
+        return worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
     }
 
     private Map<WorkerState, Deque<Partition>> groupTasksByHolder(StageRun stage) {
@@ -212,11 +200,11 @@ final class TaskDispatcher {
     }
 
     /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */
-    private @Nullable WorkerState chooseWorker(StageRun stage, int queueDepth) {
+    private @Nullable WorkerState chooseWorker(StageRun stage, boolean allowsQueueing) {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
-            if (worker.load >= getCapacity(worker, queueDepth)
+            if (worker.load >= getCapacity(worker, allowsQueueing)
                     || skipCount++ == MAX_FULL_WORKER_SKIPS) {
                 break;
             }
