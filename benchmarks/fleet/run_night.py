@@ -83,15 +83,16 @@ def parse_options() -> argparse.Namespace:
 
 
 def read_counters() -> dict[str, float]:
-    """Returns this machine's CPU seconds by kind, and its bytes received by interface."""
+    """Returns this machine's CPU seconds by kind, and its traffic by interface."""
     ticks = Path("/proc/stat").read_text().split()[1:]
     counters = {
         f"{name}_seconds": int(count) / os.sysconf("SC_CLK_TCK")
         for name, count in zip(CPU_FIELDS, ticks)
     }
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        interface, received_bytes = line.replace(":", " ").split()[:2]
-        counters[f"{interface}_received_bytes"] = int(received_bytes)
+        interface, byte_count, packet_count = line.replace(":", " ").split()[:3]
+        counters[f"{interface}_received_bytes"] = int(byte_count)
+        counters[f"{interface}_received_packets"] = int(packet_count)
     return counters | read_thread_seconds()
 
 
