@@ -95,3 +95,56 @@ The client's timeout of 340 s expired one second before the `crash` job complete
 4. Give the simulator a CPU cost per fetched byte, per request and per connection. It predicts 19% to 66% of the measured wall time.
 5. A new leader needs 6 to 7 s in the load test with copies, and 2 to 3 s without. The size of the inventories is the likely cause.
 6. Measure with 8-core workers, where requests share packets and connections are 64 times fewer for the same cores.
+
+# The cost of a connection and of a request
+
+All figures are measured. `ConnectionBenchmark 200 SLICE_BYTES` (in the worker's tests) opens 200 TLS connections in a cold JVM on one
+core, and sends one request on each in eight rounds. It ran in a network namespace of its own, on a busy VM.
+
+## Where the time goes
+
+The first round costs 9 to 20 ms of CPU time per peer at both ends, class loading included, and a later one 0.3 ms. In a profile with
+800 peers it cost 9.2 ms, of which **BoringSSL's handshake was 1.1 ms** and the certificate callbacks 0.4 ms. The rest was mostly
+Netty's code running interpreted, and its compilation. The guess that cryptography makes connections expensive was wrong.
+
+## Delayed acknowledgements
+
+A connection with its first request took 11 TCP segments, and a response of 150 KB took 8 to 10. Linux acknowledges every segment at once on a
+new connection and after an idle period. `DelayedAcks` clears `TCP_QUICKACK` on each new socket and before each request.
+Segments of all eight rounds, in three alternating runs:
+
+| Slice | Before | After | Retransmitted before | Retransmitted after |
+| --- | --- | --- | --- | --- |
+| 4 KB | 7,057 to 7,111 | 6,665 to 6,681 | 0 | 0 |
+| 60 KB | 8,351 to 8,661 | 8,049 to 8,103 | 82, 50, 32 | 0, 0, 348 |
+| 150 KB | 16,527 to 17,161 | 12,631 to 13,761 | 429, 372, 353 | 0, 137, 7 |
+| 300 KB | 26,992 to 27,417 | 20,428 to 20,594 | 761, 688, 790 | 18, 135, 41 |
+
+Loopback loses nothing: where they were examined, the retransmissions were tail loss probes. Setting the option only on new sockets
+saves 2 segments per connection and none later. The benchmark's CPU time did not change measurably.
+
+## On ten worker machines
+
+The nightly pipeline with 110,000 pairs per worker. Wall seconds of alternating runs, all with the same digest:
+
+| Variant | `lineage` | `copies-2` | Kept |
+| --- | --- | --- | --- |
+| Before (f865769) | 16.4, 16.5, 15.6 | 21.5, 22.5, 22.1 | |
+| **Delayed acknowledgements** | | 21.1, 21.4, 21.8 | yes |
+| The same, with slot and compiler threads at nice 8, so that serving goes first | | 21.4, 21.7, 22.7 | no |
+| T: the worker's ahead-of-time cache trained with TLS and LZ4 | 17.4, 16.4, 17.3 | | no |
+| T, with nice 8 | 15.8, 15.7, 16.6 | | no |
+| T, without Netty's leak detection, JFR events and recycler | 16.9, 15.9, 16.5 | | no |
+
+Ten machines have few connections, so the rejected variants may still gain on hundreds.
+
+## Other options
+
+| Option | Result |
+| --- | --- |
+| X25519 alone; no delegated TLS tasks; Netty's pooled allocator | Four benchmark runs each: 11.5 to 15.0, 16.1 to 18.1 and 7.2 to 18.4 ms per connection, against 12.8 to 18.9. The noise exceeds any gain. |
+| A receive buffer of 2 MiB | With delayed acknowledgements, from 13% fewer to 9% more segments, depending on the slice size; one run each. It also disables autotuning. |
+| Reno instead of BBR | The same number of segments. |
+| No session cache and no tickets, set through tcnative | The JVM crashed in the native library. Not pursued. |
+| Session resumption | Not built. It can save only a part of the 1.5 ms, under 0.3 s per worker at 200, and a first contact would need a ticket key shared by the cluster. |
+| One connection per pair | Not built. Both workers of a pair often connect at the same moment, which needs a tie-break and then saves nothing, and serving would move to the worker loop. |

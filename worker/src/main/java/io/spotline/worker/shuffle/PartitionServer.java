@@ -65,6 +65,7 @@ public final class PartitionServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        DelayedAcks.enableDelayedAcks(channel);
                         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                         channel.pipeline().addLast(new HandshakeSelector(), new RequestHandler());
                     }

@@ -159,6 +159,7 @@ public final class PeerClient {
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) throws IOException {
+                        DelayedAcks.enableDelayedAcks(channel);
                         channel.pipeline()
                                 .addLast(
                                         usesTls

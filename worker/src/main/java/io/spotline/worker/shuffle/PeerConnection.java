@@ -53,6 +53,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (target == null) {
             return;
         }
+        DelayedAcks.enableDelayedAcks(target);
         target.write(MessageCodec.encodeMessage(target.alloc(), request), target.voidPromise());
         if (!isFlushQueued) {
             isFlushQueued = true;
