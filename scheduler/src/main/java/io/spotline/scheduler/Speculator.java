@@ -78,7 +78,7 @@ final class Speculator {
                         continue;
                     }
                     if (isQueued(attempt)
-                            || isDoomed(attempt, meanMicros)
+                            || endsAfterRevocation(attempt, meanMicros)
                             || isStraggling(attempt, meanMicros)) {
                         urgentAttempts.add(attempt);
                     } else if (getWarmUpState(attempt.worker, stage) != WarmUpState.WARM) {
@@ -129,7 +129,7 @@ final class Speculator {
         return worker.hasFinishedTask ? WarmUpState.COMPILING : WarmUpState.LOADING;
     }
 
-    private boolean isDoomed(Attempt attempt, double meanMicros) {
+    private boolean endsAfterRevocation(Attempt attempt, double meanMicros) {
         long startMicros = attempt.hasStarted ? attempt.progressMicros : outbox.getNowMicros();
         return attempt.worker.isDraining
                 && startMicros + 1.5 * meanMicros > attempt.worker.revocationMicros;

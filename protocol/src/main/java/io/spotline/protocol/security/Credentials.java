@@ -104,14 +104,6 @@ public final class Credentials {
         return directory;
     }
 
-    public Path getCaCertificateFile() {
-        return directory.resolve(CA_CERTIFICATE_FILE);
-    }
-
-    public Path getNodeCertificateFile() {
-        return directory.resolve(NODE_CERTIFICATE_FILE);
-    }
-
     /** Returns the path of the node's private key in PKCS#8 PEM format. */
     public Path getNodeKeyFile() {
         return directory.resolve(NODE_KEY_FILE);
@@ -119,14 +111,6 @@ public final class Credentials {
 
     public Path getApiTokenFile() {
         return directory.resolve(API_TOKEN_FILE);
-    }
-
-    public X509Certificate getCaCertificate() {
-        return caCertificate;
-    }
-
-    public X509Certificate getNodeCertificate() {
-        return nodeCertificate;
     }
 
     public PrivateKey getNodeKey() {
