@@ -48,3 +48,66 @@ pauses and partitions. Those 6 had 42 tenures and no early election, at a load a
 - A leader that stops silently costs the election timeout, and more under load. Ratis checks its timer only when a random period ends.
 - Workers that stop silently together with the leader cost the worker timeout.
 - The simulator still assumes 1 s for the election and the whole wait for dead workers, so it is pessimistic for scaled jobs.
+
+# A failover with millions of copies
+
+## Problem
+
+`spotline load-test --policy adaptive --task-time 70ms --kill-leader-at 30` took 6.2 to 7.0 s to the first lease on an idle 8-core VM,
+against 2.2 to 3.3 s with `lineage`. All figures below are measured on 8 pinned cores of a 32-core VM with other load, where the same
+code took 7.9 to 10.3 s.
+
+A CPU profile confirmed that the inventories were the cause, but through cache misses rather than bytes. Of a 10.5 s gap, the scheduler
+thread spent 5.1 s adopting over 2 million copies, half of that in the lookup of the partition, 0.8 s replaying records, and 0.7 s
+propagating lineage. The network threads parsed for 1.5 s, and the collector used 4.4 CPU-seconds.
+
+## Options
+
+One run each, with the profiler attached and 33 to 36 stages. The load average varied from 8 to 43, so small differences mean nothing.
+The changes within a row were not switched off one at a time; the profiles below separate them.
+
+| Version | Completions per second | Leader cores | p99 | Gap | Reruns |
+| --- | --- | --- | --- | --- | --- |
+| Before | 8,850 | 2.88 | 119 ms | 10.45 s | 0 |
+| A: all fields of `PartitionInfo` as nine arrays per stage, adopted worker by worker; tables serialized once | 8,742 | 2.75 | 124 ms | 7.21 s | 0 |
+| A, with huge pages and a tenuring threshold of 1 | 9,085 | 2.83 | 101 ms | 7.64 s | **113** |
+| B: instead of the nine arrays, two for the completed stages that the invitation lists, adopted stage by stage; `HeldPartitions`; `CopyBatcher` | 9,584 | 2.27 | 67 ms | 2.92 s, after a checkpoint had deleted 18 stages | 0 |
+| C: B, with `MessagePacer` and a rate limit on deletions | 10,433 | 2.18 | 31 ms | 4.28 s | 0 |
+
+| Change | Effect in the profiles and GC logs |
+| --- | --- |
+| Nine arrays (not committed) | Adoption 5.1 s to 3.2 s. Parsing stayed at 1.5 s, and the workers' encoding rose from 2.5 s to 5.2 s. |
+| Two arrays | Parsing is negligible. The 1,000 workers' encoding takes 3.2 s on three threads, which a real fleet does in parallel. |
+| Stage by stage, and a list per worker | Adoption with its lineage propagation 5.8 s to 1.5 s. The sequential read of the digests came later, and was not measured alone. |
+| Tables serialized once | Encoding fell from 29% to 7% of the network threads' time. The first figure is from a new leader. |
+| The two JVM flags | Young pauses 45 to 125 ms before, 21 to 70 ms after, and 9 to 22 ms in version B. No gain in the gap. |
+| `CopyBatcher` | The network threads' CPU time fell from 1.6 to about 1.2 cores. |
+| `MessagePacer` | Probably most of the p99's fall from B to C. Only 500 MB/s was tried. |
+| Rate limit on deletions | In B, one pass deleted copies for 3.4 s, 2.5 s of it in a first `HeldPartitions` that hashed each removal. No later run saved a checkpoint, so only a unit test covers the limit. |
+
+## Result
+
+`e5b9238` and `9b35f6d` alternately, with 45 stages and no profiler, at a load average of 15 to 41. No run had a rerun or a checkpoint.
+
+| Version | Completions per second | Leader cores | p99 in ms | Gap in s |
+| --- | --- | --- | --- | --- |
+| Before | 9,184, 9,242, 9,176 | 2.80, 2.73, 2.81 | 106, 113, 115 | 10.29, 7.88, 10.09 |
+| After | 9,432, 9,421, 9,467 | 2.35, 2.35, 2.28 | 88, 94, 84 | 4.06, 4.73, 4.72 |
+
+Version C's rate and p99 did not recur, although the code that runs between failovers is the same. A likely cause is that under more
+load the workers' three threads parse tables more slowly than the pacer sends them. That was not verified.
+
+## Failures and wrong guesses
+
+- **A lossless array format would be enough.** It moved the cost to code that neither end had compiled yet.
+- **Huge pages would hide the cache misses.** Adoption took 3.3 s with them and 3.2 s without.
+- **113 finished tasks ran again in one run of A.** The leader wrote off 46 live workers. The load generator's threads were encoding
+  registrations for over 3 s, which is the worker timeout, so those connections probably sent no heartbeat in time. A real worker
+  creates one registration, and not on the thread of its heartbeats.
+
+## Not built
+
+- Adopting older stages after the first lease would save about 1.3 s. Every reader of a partition's holders would have to allow for it.
+- A follower could keep a replayed scheduler, which would save 0.5 s of CPU time and some compilation.
+- Digests are 200 KB of a location table. Without them, or with tables relayed between workers, a stage would start sooner.
+- `MessageCodec` copies each message through a byte array, which is over 300 MB of garbage per stage.
