@@ -53,7 +53,7 @@ pauses and partitions. Those 6 had 42 tenures and no early election, at a load a
 
 ## Problem
 
-`spotline load-test --policy adaptive --task-time 70ms --kill-leader-at 30` took 6.2 to 7.0 s to the first lease on an idle 8-core VM,
+`spotline load-test --policy adaptive --task-time 70ms --kill-leader-at 30` took 6.2 to 7.0 s to the first lease on an 8-core VM,
 against 2.2 to 3.3 s with `lineage`. All figures below are measured on 8 pinned cores of a 32-core VM with other load, where the same
 code took 7.9 to 10.3 s.
 
@@ -82,7 +82,7 @@ The changes within a row were not switched off one at a time; the profiles below
 | Tables serialized once | Encoding fell from 29% to 7% of the network threads' time. The first figure is from a new leader. |
 | The two JVM flags | Young pauses 45 to 125 ms before, 21 to 70 ms after, and 9 to 22 ms in version B. No gain in the gap. |
 | `CopyBatcher` | The network threads' CPU time fell from 1.6 to about 1.2 cores. |
-| `MessagePacer` | Probably most of the p99's fall from B to C. Only 500 MB/s was tried. |
+| `MessagePacer` | Not established: the p99 fell from B to C, but not in the `lineage` runs below. Only 500 MB/s was tried. |
 | Rate limit on deletions | In B, one pass deleted copies for 3.4 s, 2.5 s of it in a first `HeldPartitions` that hashed each removal. No later run saved a checkpoint, so only a unit test covers the limit. |
 
 ## Result
@@ -94,7 +94,19 @@ The changes within a row were not switched off one at a time; the profiles below
 | Before | 9,184, 9,242, 9,176 | 2.80, 2.73, 2.81 | 106, 113, 115 | 10.29, 7.88, 10.09 |
 | After | 9,432, 9,421, 9,467 | 2.35, 2.35, 2.28 | 88, 94, 84 | 4.06, 4.73, 4.72 |
 
-Version C's rate and p99 did not recur, although the code that runs between failovers is the same. A likely cause is that under more
+Five more runs followed, in this order:
+
+| Version and policy | Load average | Completions per second | Leader cores | p99 | Gap |
+| --- | --- | --- | --- | --- | --- |
+| Before, `lineage` | 35 to 15 | 9,487 | 2.31 | 73 ms | 4.90 s |
+| After, `lineage` | 15 to 10 | 9,509 | 2.16 | 75 ms | 3.50 s |
+| Before, `adaptive` | 10 to 11 | 9,120 | 2.79 | 101 ms | 12.80 s |
+| After, `adaptive` | 11 to 76 | 8,765 | 2.19 | 93 ms | 4.19 s |
+| After, `adaptive` | 76 to 121 | 8,080 | 1.87 | 130 ms | 4.58 s |
+
+On the 8-core VM, an earlier version had given 9,862 to 10,979 per second and a p99 of 16 to 82 ms. The new one has not run there.
+
+Version C's rate and p99 did not recur, although the code that runs between failovers is the same. A possible cause is that under more
 load the workers' three threads parse tables more slowly than the pacer sends them. That was not verified.
 
 ## Failures and wrong guesses
