@@ -89,7 +89,7 @@ The client's timeout of 340 s expired one second before the `crash` job complete
 ## Next
 
 1. Under `crash` at 802, 100 workers' logs had 587 TLS handshake timeouts, and the first shuffle took 47 s. A replacement opens two
-   connections per peer before it is useful. Use one connection per pair, and resume TLS sessions.
+   connections per peer before it is useful. Use one connection per pair, and resume TLS sessions. (Both are assessed below.)
 2. Merge the requests of several tasks, or shuffle in two levels through √W workers, and then raise the task count of large stages.
 3. `adaptive` copied 17 times the input, which is about 20 CPU-seconds per worker against 5 in tasks.
 4. Give the simulator a CPU cost per fetched byte, per request and per connection. It predicts 19% to 66% of the measured wall time.
@@ -148,3 +148,38 @@ Ten machines have few connections, so the rejected variants may still gain on hu
 | No session cache and no tickets, set through tcnative | The JVM crashed in the native library. Not pursued. |
 | Session resumption | Not built. It can save only a part of the 1.5 ms, under 0.3 s per worker at 200, and a first contact would need a ticket key shared by the cluster. |
 | One connection per pair | Not built. Both workers of a pair often connect at the same moment, which needs a tie-break and then saves nothing, and serving would move to the worker loop. |
+
+# `peak` and `crash` on 200 machines
+
+Measured at 8b6cfaa, one run each, in the order no cap, `peak`, cap, `crash`; docs/scale.md has the tables. Three coordinators, six store
+machines and the client had two cores each. The first 20 of the same worker machines then ran the small input three times. The four
+large runs had the digest cf48529c844ecb64, and no process logged an error under a trace.
+
+| Figure | Before (a932924, 92c6e2a; other machines) | 8b6cfaa |
+| --- | --- | --- |
+| 20 machines | 18.4 to 20.1 s | 16.3 to 18.0 s |
+| 200 machines | 39.4 s | 37.9 s |
+| Throughput per worker | 49% | 43% to 47% |
+| CPU-seconds in tasks, compilers, fetching and serving, tunnels at 20 | 4.6, 4.2, 1.7, 2.4 | 3.7, 3.9, 1.5, 2.3 |
+| The same at 200 (8b6cfaa: mean of the runs with and without the cap) | 4.6, 4.2, 3.6, 5.9 | 4.2, 4.0, 3.4, 5.5 |
+| Simulator at 200 | 25.8 s | 19.5 s |
+| `crash` | 145.5 s, overhead 3.57 | 162.6 s, overhead 3.94 |
+
+**Delayed acknowledgements did not move the ratio.** The old build did not run on these machines, so their gain at 200 is unknown.
+The two `crash` runs do not compare: the earlier one ran its last 25 s without faults, and the later one had faults to its end.
+
+## What the runs show
+
+- The simulator, with a network that costs no CPU time, gives a ratio of 63%. So no change to the transport alone reaches 80% with this
+  input: the large stages have 1.2 to 2.2 tasks per worker.
+- A worker machine receives 16,500 packets at 200 and 7,000 at 20. Its core is idle for about half of the time, also under faults.
+- After the burst of `peak`, at 19 s, about 50 or fewer tasks ran from 22 s to 37 s, while 24 GB were copied. Whether those copies
+  delay the rebuilds was not measured.
+- All 68 handshake timeouts of `crash` named one worker, which had survived both bursts. Its machine had the highest CPU time and received
+  3.1 GB. That suggests a survivor overloaded by readers and copies, rather than slow handshakes.
+- The leader used about one of its two cores.
+
+## Next
+
+1. Give the fetches of rebuilds priority over copies after a burst, and bound the copies that one survivor sends and receives.
+2. Items 2 to 4 and 6 of the list above.
