@@ -37,3 +37,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | A trailing space in BED or VCF gave the strand `"+ "` or the genotype `"0/1 "`. | The last column ended at the line's end. | The spaces are removed. | `TextFormatsTest.ignoresTrailingSpacesInBedAndVcf` |
 | A one-core worker waited 180 s at its first start, and a copied ahead-of-time cache was discarded. | Every cluster command ran the training first, and validity depended on the JDK's file time. | Workers and coordinators never train; `create-cache` does. Validity is a fingerprint. | `AotCacheIT` |
 | A quoted TSV file with only string columns was read with the quotes in its values. | Header names match regardless of punctuation. | A quoted header is rejected, and the message names `readCsv`. | `TableFormatsTest.rejectsQuotedTsvHeader` |
+| **No serving leader, permanently**, after two leaders were paused in turn (promise check, seed 4053; the cause is inferred from the logs). | Ratis applied an entry while it stepped down, failed an internal assertion, and never completed that request. The old tenure waited for it, so the member started no tenure when it was elected again. | The wait ends with the term. | `RaftRepliesTest` |

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +29,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -266,13 +264,9 @@ public final class RaftMember implements AutoCloseable {
                         .build();
         commitLock.lock();
         try {
-            RaftClientReply reply = server.submitClientRequestAsync(request).join();
-            if (!reply.isSuccess()) {
-                throw new NotLeaderException("Raft refused the entry: " + reply.getException());
-            }
-            return reply.getMessage();
-        } catch (CompletionException e) {
-            throw new NotLeaderException("Raft failed the entry: " + e.getCause());
+            return RaftReplies.awaitResult(
+                    server.submitClientRequestAsync(request),
+                    () -> findLeaderTerm().equals(OptionalLong.of(fragment.getTerm())));
         } finally {
             commitLock.unlock();
         }
