@@ -102,17 +102,17 @@ Billing used to start when the worker object was created, which left out most of
 Files of 1 MB with 8 MiB in flight used 59% to 72% of the cap while a checkpoint was pending, so the window is now 32 MiB. Without
 history, the first checkpoint also measures the store. It needed 64 uploads (600 MB) to find a stage too large, and now needs 16.
 
-That did not help: twelve nights then used 35% to 73% of the cap (docs/cost-model.md). The logs showed stages of 3 MB in 377 files
+That did not help: twelve nights then used 35% to 73% of the cap (see the last section). The logs showed stages of 3 MB in 377 files
 pending for 1.5 s. They were saved because each was credited with the whole chain behind it, although later stages also read around it.
 
 | Change | Result |
 | --- | --- |
 | 15 ms of CPU time per uploaded file instead of 4 | One `steady` night on a busy host: 33% of the cap, and the same stage was still saved. Reverted. |
-| **The gain shrinks with the share of work that has another path** | Simulated overhead unchanged (`steady` 1.278 to 1.285, `crash` 1.919 to 1.918; 16 seeds). Its use of the cap was not measured on a quiet machine; see below. |
+| **The gain shrinks with the share of work that has another path** | Simulated overhead unchanged (`steady` 1.278 to 1.285, `crash` 1.919 to 1.918; 16 seeds). Twelve later nights on a quiet machine used 64% to 85% of the cap. |
 
 ## Twelve real nights, and the simulator's fit
 
-The nights are in docs/cost-model.md. Their history nights took 29.9 and 24.4 s (`calm`), 33.2 and 29.3 s (`steady`), 37.8 and 33.4 s
+The nights are in the last section. Their history nights took 29.9 and 24.4 s (`calm`), 33.2 and 29.3 s (`steady`), 37.8 and 33.4 s
 (`peak`), and 47.8 and 50.8 s (`crash`); the first of each pair had no history. Errors of the simulator's wall time:
 
 | Settings | No faults | Ten nights | The two slow nights |
@@ -150,3 +150,36 @@ except on `crash`. Whether seeds, the simulated warm-up or the policy cause that
 five calm ones cost up to 1.35x (4 seeds per profile, constructed statistics), and `gcp-a100` without notices 1.217x in `shared`.
 
 The first real nights, on ext4 at 3a2e317 with S = 425: `calm` 26.9 and 30.1 s (1.24, 1.38), `steady` 35.4 s (1.58), `peak` 63.2 s (2.69).
+
+## The nights that the simulator was fitted to
+
+docs/cost-model.md has the later nights, which validate the fit on new seeds.
+
+    benchmarks/measure_overhead.py --scratch TMPFS --results overhead.json --heap-mb-per-core 1200 --seed 41 --history-nights 2
+
+The nightly pipeline at `large` on 24 one-core workers that share one 32-core VM and 100 GB of tmpfs, at commit bd388bb, after two
+earlier nights of the same profile. The failure-free run takes 21.6 s, so the time scale is 416, the store's cap 320 MB/s and the
+deadline 34.6 s. The baseline with the cap takes 21.3 s. That disk has no room for the seven times larger input that a time scale of
+60 needs. Every night had the right digests. Cells list three seeds.
+
+| Trace | Wall seconds | Overhead | Target | Bill | Copied GB | Simulator's wall seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| `calm` | 25.0, 24.8, 22.9 | 1.17, 1.16, 1.08 | 1.05 | 0.30, 0.30, 0.27 | 7, 10, 7 | 22.8, 22.7, 22.6 |
+| `steady` | 30.9, 27.7, 28.2 | 1.43, 1.30, 1.31 | 1.15 | 0.36, 0.33, 0.33 | 32, 22, 25 | 30.2, 25.5, 25.4 |
+| `peak` | 37.4, 33.8, 48.2 | 1.70, 1.54, 2.20 | 1.15 | 0.43, 0.39, 0.56 | 50, 44, 60 | 34.7, 35.1, 34.6 |
+| `crash` | 56.3, 43.5, 73.1 | 2.53, 1.94, 3.28 | 1.30 | 0.67, 0.52, 0.86 | 84, 78, 106 | 50.1, 42.6, 44.0 |
+
+**Every overhead target is missed.** Only `calm` keeps the bill under a third, and only `calm` and `steady` the deadline.
+
+- **Copies.** The workers measure 3.4 to 5 CPU-seconds per GB, and this job writes 52 MB per CPU-second. One copy of everything costs
+  about a fifth of the job, against 1.3% in the full-size night.
+- **Replacements.** A new worker loses about 4.5 s to its start and to compilation, which is half an hour at this time scale. A 30 s
+  notice lasts 72 ms, too short for a drain.
+- **The host.** In the last `peak` and `crash` nights all tasks were slow. Other tenants probably took the VM's cores, as they did
+  minutes later.
+
+The simulator's times are within 11% for ten nights, and 28% and 40% too low for those two. They use `--copy-cpu 4` and the current
+defaults, which were fitted to these nights. With 2.5 s per GB and the earlier defaults, the ten were 3% to 19% too low.
+
+Checkpoints used 35% to 73% of the store's cap while they were pending, with at most 32 uploads in flight; most have files of under
+1 MB. On `steady`, 0.2%, 0.7% and 78% of the uploaded bytes were wasted, the last by one checkpoint that the job's end overtook.
