@@ -56,7 +56,7 @@ No run failed, and no check had to change.
 | --- | --- | --- |
 | `8507e87` | 22 on an overloaded machine | Ten that had failed, and 12 others |
 | `24cce58` | 47 on the same machine | From 3001 to 3048 |
-| `bd388bb` | 403, as in [docs/guarantees.md](../docs/guarantees.md#results) | |
+| `bd388bb` | 387 on 8-core machines (3,942 completed jobs, 481,015 API calls), and 16 on nine machines | The 36 that had failed, and 351 from 2001 to 2393 |
 
 - With no failure in 387 independent runs, the failure rate per run is below 0.8% at 95% confidence. It was 13% at `63fffbf` and
   2.5% at `16b7244`. A seed that passes now is weak evidence for its fix, because the timing differs; the regression tests are the
@@ -66,9 +66,28 @@ No run failed, and no check had to change.
   the results and hashes their order per right row. 991 such jobs completed at `bd388bb`. Seeds below 2000 do not run it, so that the
   seeds of earlier bugs keep their jobs.
 
+## After stage inventories and delayed acknowledgements
+
+At `8b6cfaa`, 1 of 208 runs failed ([docs/guarantees.md](../docs/guarantees.md#results)). No check had to change.
+
+| # | Violation | Cause | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 20 | **No serving leader, permanently**, after two leaders were paused in turn. | As the first resumed, Ratis threw `available = -1 < 0` in `PendingRequests`, and never completed that request. `Leader.close` waited for it, so the member started no tenure when it was elected again. | 4053 | `b21860c` |
+
+- The code was the same at `bd388bb`, where 403 runs missed the bug. This time the load average was about 100 on 22 cores, which
+  may make the race more likely.
+- Self-repair restarted the member's Raft server once, which did not release the waiting thread, and then did nothing more.
+- `output_visibility` and `cancellations` failed too, but only because no leader reported the jobs' final states.
+- The cause was inferred from logs, and a seed does not repeat a race. So the fix was tested with a temporary mutant of `RaftMember`
+  in which no unsuccessful Raft reply ever completes, under `--faults former_leader` with seeds 6001 to 6003. At `8b6cfaa` all three
+  runs failed like seed 4053: no leader answered, and the former leaders never logged `stopped leading`. At `b21860c` all three passed.
+- `RaftRepliesTest` covers the wait, but not its use in `RaftMember`.
+- Only seeds with remainder 19 modulo 20 select nothing but coordinator kills. `--faults coordinator_kill` added 32 such runs.
+- Workers use TLS between each other unless the seed is a multiple of 3 and the run has no `network_partition`.
+
 ## Review of changed tests
 
-Every change to an existing test from `57a81ad` to `bd388bb` was reviewed for strictness, as was `5d22cac`.
+Every change to an existing test from `57a81ad` to `b21860c` was reviewed for strictness, as was `5d22cac`.
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
@@ -80,6 +99,10 @@ Every change to an existing test from `57a81ad` to `bd388bb` was reviewed for st
 | `24cc523`, `d5e2064` | Fake peers ignore heartbeats, and `leavesSilentLeader` uses a leader that sends none. | As strict. |
 | `9c6e539` | The verification of a partition file moved to the helper that writes it. | Stricter. |
 | `1cda1d2` | Azure's events have a status. | As strict: the four assertions remain. |
+| `f0da7fd`, `b4a7187` | `ApiTest` and `OperatorsTest` are split, and `CheckpointDecisionTest` shares its setup. | As strict: compared method by method, every test keeps its parameters and assertions. |
+| `8ad5876` | Both MinIO tests start the server through one class. | As strict. `SPOTLINE_MINIO` is no longer read, but `bin/test` requires `minio` on `PATH`. |
+| `9b35f6d` | `ScriptedCluster` has more helper methods. | As strict. |
+| `28689b1`, `9b35f6d` | The mutants of `output_bytes` and `failover` follow the changed code. | As strict: both inject the same defects. |
 
 ## Choices
 
@@ -112,3 +135,6 @@ At `bd388bb` the first pass detected 17. Both others were faults of the mutants:
 - That of `checkpoint_retention` never finished the training run for the AOT cache. Mutants now run without a cache.
 
 The second pass detected all 19, each with the first seed.
+
+At `8b6cfaa` the first pass detected all 19: `checkpoint_durability` and `checkpoint_retention` with the second seed, and the others
+with the first. `failover` also detected a temporary mutant that drops only a registration's stage inventories, so the runs exercise them.
