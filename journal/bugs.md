@@ -38,3 +38,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | A one-core worker waited 180 s at its first start, and a copied ahead-of-time cache was discarded. | Every cluster command ran the training first, and validity depended on the JDK's file time. | Workers and coordinators never train; `create-cache` does. Validity is a fingerprint. | `AotCacheIT` |
 | A quoted TSV file with only string columns was read with the quotes in its values. | Header names match regardless of punctuation. | A quoted header is rejected, and the message names `readCsv`. | `TableFormatsTest.rejectsQuotedTsvHeader` |
 | **No serving leader, permanently**, after two leaders were paused in turn (promise check, seed 4053; the cause is inferred from the logs). | Ratis applied an entry while it stepped down, failed an internal assertion, and never completed that request. The old tenure waited for it, so the member started no tenure when it was elected again. | The wait ends with the term. | `RaftRepliesTest` |
+| A coordinator exited because its Raft server did not stop for a restart (promise check, seed 90; there was no thread dump, but the test gives the same error without the fix). | Ratis joins the thread that evicts its log cache while it holds the lock that this thread needs. An append across several terms had just woken that thread. | The thread is stopped first. | `RaftShutdownTest` |

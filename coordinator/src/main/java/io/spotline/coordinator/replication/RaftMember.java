@@ -3,7 +3,6 @@ package io.spotline.coordinator.replication;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoredFormat;
-import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.CommandFragment;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -12,17 +11,11 @@ import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateCommandResult;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -46,7 +39,6 @@ import org.slf4j.LoggerFactory;
 /** A running Ratis server with its replica of the metadata. Thread-safe. */
 public final class RaftMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
     private final MemberIdentity identity;
     private final RaftSettings settings;
@@ -329,30 +321,8 @@ public final class RaftMember implements AutoCloseable {
         return stateMachine.getFailure();
     }
 
-    /**
-     * Throws {@link UnusableStateException} if the server does not stop, because it then keeps its
-     * port and its storage lock. Ratis waits forever if applying an entry fails during the close.
-     */
     @Override
     public void close() throws IOException {
-        FutureTask<Boolean> closing =
-                new FutureTask<>(
-                        () -> {
-                            server.close();
-                            return true;
-                        });
-        Thread.ofPlatform().daemon().name("raft-close").start(closing);
-        try {
-            closing.get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException e) {
-            throw new IOException("cannot stop the Raft server", e.getCause());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while the Raft server stops");
-        } catch (TimeoutException e) {
-            throw new UnusableStateException(
-                    "the Raft server of member %s has not stopped within %d s; restart this coordinator"
-                            .formatted(getMemberId(), CLOSE_TIMEOUT.toSeconds()));
-        }
+        RaftShutdown.closeServer(division);
     }
 }

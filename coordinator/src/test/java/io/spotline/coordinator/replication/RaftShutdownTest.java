@@ -1,0 +1,98 @@
+package io.spotline.coordinator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RaftShutdownTest {
+    @TempDir Path directory;
+
+    @Test
+    void closesServerWhileAnAppendTriggersCacheEviction() throws Exception {
+        RaftServer.Division division = startServer();
+        SegmentedRaftLog log = (SegmentedRaftLog) division.getRaftLog();
+        Thread evictionThread =
+                Thread.getAllStackTraces().keySet().stream()
+                        .filter(
+                                thread ->
+                                        thread.getName()
+                                                .startsWith(
+                                                        division.getMemberId() + "-cacheEviction"))
+                        .findFirst()
+                        .orElseThrow();
+        FutureTask<LifeCycle.State> closing =
+                new FutureTask<>(
+                        () -> {
+                            RaftShutdown.closeServer(division);
+                            return division.getInfo().getLifeCycleState();
+                        });
+
+        // The lock is fair, so the closing thread gets it before the eviction thread.
+        try (var _ = log.writeLock()) {
+            Thread.ofPlatform().daemon().start(closing);
+            while (!isLogMethodRunning("close")) {
+                Thread.sleep(10);
+            }
+            // Each new term closes a segment.
+            for (int index = 0;
+                    evictionThread.isAlive() && !isLogMethodRunning("checkAndEvictCache");
+                    index++) {
+                var _ =
+                        log.appendEntry(
+                                LogEntryProto.newBuilder()
+                                        .setTerm(index + 1)
+                                        .setIndex(index)
+                                        .setMetadataEntry(MetadataProto.getDefaultInstance())
+                                        .build());
+                Thread.sleep(10);
+            }
+        }
+
+        assertThat(closing.get()).isEqualTo(LifeCycle.State.CLOSED);
+    }
+
+    private RaftServer.Division startServer() throws Exception {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 0);
+        GrpcConfigKeys.Server.setHost(properties, "127.0.0.1");
+        RaftGroup group = RaftGroup.valueOf(RaftGroupId.randomId());
+        RaftServer server =
+                RaftServer.newBuilder()
+                        .setServerId(RaftPeerId.valueOf("c0"))
+                        .setGroup(group)
+                        .setStateMachine(new BaseStateMachine())
+                        .setProperties(properties)
+                        .build();
+        server.start();
+        return server.getDivision(group.getGroupId());
+    }
+
+    private static boolean isLogMethodRunning(String methodName) {
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(
+                        frame ->
+                                frame.getClassName().equals(SegmentedRaftLog.class.getName())
+                                        && frame.getMethodName().equals(methodName));
+    }
+}
