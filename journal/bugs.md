@@ -39,3 +39,4 @@ Each row is a fault that was found after the code was first written, with its ca
 | A quoted TSV file with only string columns was read with the quotes in its values. | Header names match regardless of punctuation. | A quoted header is rejected, and the message names `readCsv`. | `TableFormatsTest.rejectsQuotedTsvHeader` |
 | **No serving leader, permanently**, after two leaders were paused in turn (promise check, seed 4053; the cause is inferred from the logs). | Ratis applied an entry while it stepped down, failed an internal assertion, and never completed that request. The old tenure waited for it, so the member started no tenure when it was elected again. | The wait ends with the term. | `RaftRepliesTest` |
 | A coordinator exited because its Raft server did not stop for a restart (promise check, seed 90; there was no thread dump, but the test gives the same error without the fix). | Ratis joins the thread that evicts its log cache while it holds the lock that this thread needs. An append across several terms had just woken that thread. | The thread is stopped first. | `RaftShutdownTest` |
+| A completed job reported a wall time of 0 (promise check, seed 4291). | A leader started its clock after the replicated records, but not after those that a recovery restored. The previous leader's clock had been 30 s ahead. | The clock also advances past restored records. | `ClockSkewTest` |

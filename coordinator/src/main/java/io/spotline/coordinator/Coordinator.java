@@ -120,7 +120,8 @@ public final class Coordinator implements AutoCloseable {
                                 config.minWorkerCount(),
                                 config.workerTimeout(),
                                 config.autoscaling(),
-                                environment.cleanupDelays()));
+                                environment.cleanupDelays(),
+                                environment.systemClock()));
         RaftSettings raftSettings =
                 new RaftSettings(
                         config.address(),

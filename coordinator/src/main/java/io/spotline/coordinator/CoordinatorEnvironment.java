@@ -7,6 +7,7 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.ObjectStore;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Function;
 
@@ -15,12 +16,14 @@ record CoordinatorEnvironment(
         ObjectStore store,
         Function<SchedulerConfig, Scheduler> schedulerFactory,
         int snapshotInterval,
-        List<Duration> cleanupDelays) {
+        List<Duration> cleanupDelays,
+        InstantSource systemClock) {
     static CoordinatorEnvironment createDefault(ObjectStore store) {
         return new CoordinatorEnvironment(
                 store,
                 ClusterScheduler::new,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
-                LeaderContext.DEFAULT_CLEANUP_DELAYS);
+                LeaderContext.DEFAULT_CLEANUP_DELAYS,
+                InstantSource.system());
     }
 }

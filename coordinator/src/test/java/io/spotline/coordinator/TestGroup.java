@@ -34,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class TestGroup implements AutoCloseable {
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
     volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
+    volatile Duration clockOffset = Duration.ZERO;
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
@@ -130,7 +132,8 @@ public final class TestGroup implements AutoCloseable {
                                 store.createClient(),
                                 config -> schedulerFactory.apply(config),
                                 snapshotInterval,
-                                cleanupDelays));
+                                cleanupDelays,
+                                () -> Instant.now().plus(clockOffset)));
     }
 
     void startAllMembers() throws Exception {

@@ -64,7 +64,8 @@ final class Leader {
         this.member = member;
         this.workerEndpoint = workerEndpoint;
         this.failureListener = failureListener;
-        clock = new LeaderClock(member.getState());
+        clock = new LeaderClock(context.systemClock().instant());
+        clock.advancePastRecords(member.getState());
         appender = new RecordAppender(member, term, clock);
         decisions = new DecisionWriter(context, member, appender);
         storeProbe = new StoreProbe(decisions);
@@ -160,7 +161,10 @@ final class Leader {
 
     private synchronized void handleCommit(List<StateRecord> records) {
         SchedulerLoop currentLoop = loop;
-        if (currentLoop != null && !records.isEmpty()) {
+        if (currentLoop == null) {
+            // The start of a tenure may restore records from the decision log.
+            clock.advancePastRecords(getState());
+        } else if (!records.isEmpty()) {
             currentLoop.postRecords(records);
             finisher.handleRecords(records);
             notifyAll();

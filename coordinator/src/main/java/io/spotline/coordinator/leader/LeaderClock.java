@@ -7,21 +7,22 @@ import java.time.temporal.ChronoUnit;
 
 /** Microseconds since the Unix epoch that ignore steps of the system clock during a tenure. */
 final class LeaderClock {
-    private final long startMicros;
     private final long startNanos = System.nanoTime();
+    private volatile long startMicros;
 
-    /** Starts no earlier than any record of an unfinished job, so that no duration is negative. */
-    LeaderClock(MetadataState state) {
+    LeaderClock(Instant systemTime) {
+        startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, systemTime);
+    }
+
+    /** Keeps unfinished jobs' durations positive if an earlier leader's clock was ahead. */
+    synchronized void advancePastRecords(MetadataState state) {
         long latestRecordMicros =
                 state.getJobs().stream()
                         .filter(job -> !job.isEnded())
                         .mapToLong(job -> job.records().getLast().getRecord().getTimeMicros())
                         .max()
                         .orElse(0);
-        startMicros =
-                Math.max(
-                        latestRecordMicros,
-                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        startMicros += Math.max(0, latestRecordMicros - getNowMicros());
     }
 
     long getNowMicros() {

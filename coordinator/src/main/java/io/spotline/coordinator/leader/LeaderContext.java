@@ -8,6 +8,7 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.ObjectStore;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Function;
 
@@ -26,7 +27,8 @@ public record LeaderContext(
         int minWorkerCount,
         Duration workerTimeout,
         AutoscalingConfig autoscaling,
-        List<Duration> cleanupDelays) {
+        List<Duration> cleanupDelays,
+        InstantSource systemClock) {
     public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
             List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));
 }
