@@ -68,7 +68,7 @@ No run failed, and no check had to change.
 
 ## After stage inventories and delayed acknowledgements
 
-At `8b6cfaa`, 1 of 208 runs failed ([docs/guarantees.md](../docs/guarantees.md#results)). No check had to change.
+At `8b6cfaa`, 1 of 208 runs failed: the 36 seeds of earlier violations, 4001 to 4140, and 5001 to 5032 with only coordinator kills. No check had to change.
 
 | # | Violation | Cause | Seeds | Fix |
 | --- | --- | --- | --- | --- |
@@ -84,6 +84,20 @@ At `8b6cfaa`, 1 of 208 runs failed ([docs/guarantees.md](../docs/guarantees.md#r
 - `RaftRepliesTest` covers the wait, but not its use in `RaftMember`.
 - Only seeds with remainder 19 modulo 20 select nothing but coordinator kills. `--faults coordinator_kill` added 32 such runs.
 - Workers use TLS between each other unless the seed is a multiple of 3 and the run has no `network_partition`.
+
+At `b21860c`, 32 runs with the faults of seed 4053 passed. The full set then ran at a load average of about 150, and was stopped for
+these fixes after 174 runs, of which two failed. Each fix has a test that fails without it.
+
+| # | Violation | Cause | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 21 | A coordinator exited without a disk fault. | A deadlock in Ratis between closing the log and evicting its cache. | 90 | `RaftShutdown` |
+| 22 | A completed job reported a wall time of 0. | A recovery restored records from a leader whose clock had been ahead. | 4291 | `cb8636a` |
+
+At `cb8636a` no run failed ([docs/guarantees.md](../docs/guarantees.md#results)). Three new bugs in the 414 runs before, after 403 clean
+ones, suggest that more remain at about that rate, and that an overloaded machine finds them sooner.
+
+On nine machines, two members restarted their Raft servers 7 to 8 s after a start, while a new leader's first entries were arriving.
+Both rejoined. Self-repair may be too quick on a machine that is short of CPU time.
 
 ## Review of changed tests
 
