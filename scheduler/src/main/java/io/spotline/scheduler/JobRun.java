@@ -123,11 +123,11 @@ final class JobRun {
         }
     }
 
-    /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
     @Nullable StageRun findStage(int stageIndex) {
         return stageIndex >= 0 && stageIndex < stages.size() ? stages.get(stageIndex) : null;
     }
 
+    /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
     @Nullable Partition findPartition(PartitionKey key) {
         StageRun stage = findStage(key.getStageIndex());
         List<Partition> partitions = stage == null ? List.of() : stage.partitions;
