@@ -47,6 +47,11 @@ The cache also held 781 call adapters as machine code. JDK 25 loads them without
 adoptium/adoptium-support issue 1507 reports SIGILL from a cache that was trained with AVX-512. Spot fleets mix CPU models, so
 `AOTAdapterCaching` is off. The crash was not reproduced here, and the cost of generating the adapters was not measured.
 
+The default heap was first limited to 30 GiB, on the assumption that this kept compressed pointers. When `MaxRAMPercentage` sizes the
+heap, the JVM's limit is 2 MiB lower, so a worker with 15 or more cores and 60 GiB of memory silently ignored the cache, as did
+`simulate`. The test passed on 10 cores and failed on 32. The limit is now 29 GiB, and the test sets the core count and memory size
+itself. An explicit `--memory 31g` keeps the cache, and `32g` does not.
+
 ## Ending processes
 
 A shutdown hook does not run after SIGKILL, and a child that watches its parent cannot do so while it is paused. So one shell

@@ -38,8 +38,7 @@ class AotCacheIT {
 
     @Test
     void copiedCacheOlderThanJdkIsUsedUntilJarChanges() throws Exception {
-        new Launcher(directory).checkCommand("create-cache");
-        copyWithTimes(HOME.resolve("cache"));
+        copyCache();
         for (Path file : TestFiles.listFiles(directory.resolve("cache"))) {
             Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
         }
@@ -53,6 +52,24 @@ class AotCacheIT {
                 directory.resolve("lib/spotline.jar"), FileTime.from(Instant.EPOCH));
         launcher.setVariable("SPOTLINE_JVM_OPTIONS", "");
         assertThat(startJvm("worker").errors()).contains(NO_CACHE_MESSAGE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker --cores=15", "worker --cores=192", "coordinator", "simulate"})
+    void defaultHeapOfLargeMachineIsCompatibleWithCache(String commandLine) throws Exception {
+        copyCache();
+
+        // The heap is sized for 1 TB of memory, but only reserved, so this runs on any machine.
+        launcher.setVariable(
+                "SPOTLINE_JVM_OPTIONS", "-XX:MaxRAM=1t -Xms64m -XX:AOTMode=on -Xlog:aot=info");
+        Result result = launcher.checkCommand((commandLine + " --version").split(" "));
+
+        assertThat(result.output()).contains("Using AOT-linked classes: true");
+    }
+
+    private void copyCache() throws Exception {
+        new Launcher(directory).checkCommand("create-cache");
+        copyWithTimes(HOME.resolve("cache"));
     }
 
     private Result startJvm(String command) throws Exception {
