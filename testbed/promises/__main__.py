@@ -10,7 +10,8 @@ from pathlib import Path
 
 from promises import campaign, distributed_run, local_run, mutants, summary
 from promises.clients import Deployment
-from promises.faults import ClusterFaults, list_fault_names
+from promises.extended_faults import ExtendedFaults
+from promises.faults import list_fault_names
 from promises.history import Recorder
 from promises.nodes import Node
 from promises.workload import Workload
@@ -25,9 +26,9 @@ def parse_seeds(text: str) -> list[int]:
 
 def parse_fault_names(text: str) -> list[str]:
     names = text.split(",") if text else []
-    if unknown_names := set(names) - set(list_fault_names(ClusterFaults)):
+    if unknown_names := set(names) - set(list_fault_names(ExtendedFaults)):
         raise argparse.ArgumentTypeError(
-            f"{sorted(unknown_names)} are not in {list_fault_names(ClusterFaults)}"
+            f"{sorted(unknown_names)} are not in {list_fault_names(ExtendedFaults)}"
         )
     return names
 
@@ -135,7 +136,7 @@ def run_command(
     if options.command == "prepare":
         campaign.prepare_workload(workload)
     elif options.command == "run":
-        campaign.prepare_workload(workload)
+        campaign.prepare_workload(workload, options.seeds)
         arguments = [f"--fault-seconds={options.fault_seconds}"]
         arguments += [f"--faults={','.join(options.faults)}"] if options.faults else []
         return summary.print_totals(

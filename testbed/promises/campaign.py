@@ -5,9 +5,11 @@ import os
 import shutil
 import subprocess
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from promises.configuration import get_configuration
 from promises.history import Json
 from promises.summary import format_result
 from promises.workload import Workload
@@ -46,17 +48,20 @@ def run_in_namespaces(workload: Workload, directory: Path, arguments: list[str])
     )
 
 
-def prepare_workload(workload: Workload) -> None:
-    """Create the workload and its failure-free results, unless they exist."""
+def prepare_workload(workload: Workload, seeds: Sequence[int] = ()) -> None:
+    """Create the workload and the failure-free results for `seeds`, unless they exist."""
     workload.create_aot_cache()
-    if workload.expected_file.exists():
-        return
-    workload.create_files()
-    if error := run_in_namespaces(
-        workload, workload.directory / "baseline", ["--faults="]
-    ):
-        raise RuntimeError(f"the failure-free run failed: {error}")
-    shutil.rmtree(workload.directory / "baseline")
+    if not workload.expected_file.exists():
+        workload.create_files()
+    for seed in [0, *seeds]:
+        kind = get_configuration(seed).large_job_kind or "ordered"
+        if kind in workload.read_expected_files():
+            continue
+        if error := run_in_namespaces(
+            workload, workload.directory / "baseline", [f"--seed={seed}", "--faults="]
+        ):
+            raise RuntimeError(f"the failure-free run failed: {error}")
+        shutil.rmtree(workload.directory / "baseline")
 
 
 def run_seeds(

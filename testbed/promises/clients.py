@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
+from promises.configuration import get_configuration
 from promises.decision_log import decode_decision
 from promises.history import (
     FinalState,
@@ -22,9 +23,16 @@ from promises.history import (
     OutputRead,
     Recorder,
     Settings,
+    StoreRequest,
     Submission,
 )
-from promises.outputs import MANIFEST_NAME, OutputReader, list_files
+from promises.outputs import (
+    INNER_NAME,
+    MANIFEST_NAME,
+    OUTER_SUFFIX,
+    OutputReader,
+    list_files,
+)
 from promises.workload import (
     CHANGED_INPUT_PATH,
     DETERMINISTIC_JOB_KINDS,
@@ -35,7 +43,9 @@ from promises.workload import (
 CLIENT_COUNT = 3
 WORKER_COUNT = 4
 SLOTS_PER_WORKER = 2
-STORE_URI = "s3://cluster/state"
+STORE_PATH = "cluster/state"
+# The kernel stamps files with a clock that lags by up to one timer tick.
+FILE_TIME_TOLERANCE_SECONDS = 0.02
 # The length of the fault-free period after which an unfinished job is a violation.
 COMPLETION_TIMEOUT_SECONDS = 120
 CLEANUP_TIMEOUT_SECONDS = 20
@@ -52,6 +62,7 @@ POLICIES = (
         "copies-3",
     )
 )
+WIDE_POLICIES = ("adaptive", "checkpoint-all", "copies-2", "copies-3")
 
 
 @dataclass(frozen=True)
@@ -61,6 +72,15 @@ class Deployment:
     # A directory that all processes share, for file:// outputs.
     output_directory: Path | None = None
     clock_tolerance: float = 0
+    # Replaces S3 as the cluster's store.
+    store_directory: Path | None = None
+
+    def get_store_uri(self) -> str:
+        return (
+            f"file://{self.store_directory}"
+            if self.store_directory
+            else f"s3://{STORE_PATH}"
+        )
 
 
 def wait_until(is_satisfied: Callable[[], object], timeout: float) -> bool:
@@ -77,6 +97,7 @@ class Clients:
         self, seed: int, workload: Workload, deployment: Deployment, recorder: Recorder
     ) -> None:
         self.seed = seed
+        self.configuration = get_configuration(seed)
         self.workload = workload
         self.deployment = deployment
         self.recorder = recorder
@@ -98,6 +119,7 @@ class Clients:
                 WORKER_COUNT * SLOTS_PER_WORKER,
                 workload.read_expected_files(),
                 stages,
+                deployment.store_directory is not None,
             )
         )
 
@@ -231,7 +253,7 @@ class Clients:
         output_uri = f"s3://output/{key}"
         if generator.random() < 0.3 and self.deployment.output_directory:
             output_uri = f"file://{self.deployment.output_directory}/{key}"
-        return Submission(
+        submission = Submission(
             key,
             kind,
             output_uri,
@@ -240,6 +262,12 @@ class Clients:
             generator.choice([10, 40, 100, 200]),
             time.time(),
         )
+        if key.startswith("client1-") and self.configuration.large_job_kind:
+            submission.kind = self.configuration.large_job_kind
+        if submission.kind == "wide":
+            submission.delay_millis = 0
+            submission.policy = generator.choice(WIDE_POLICIES)
+        return submission
 
     def run_job(
         self, api: ApiClient, generator: random.Random, submission: Submission
@@ -277,9 +305,14 @@ class Clients:
             if generator.random() < reuse_probability and previous_uri:
                 submission.output_uri = previous_uri
             submissions = [submission]
-            if generator.random() < 0.2:
+            has_nested_outputs = self.configuration.has_nested_outputs
+            if generator.random() < (0.6 if has_nested_outputs else 0.2):
                 submissions.append(self.choose_submission(generator, f"{key}-rival"))
                 submissions[1].output_uri = submission.output_uri
+                if has_nested_outputs:
+                    uri = submission.output_uri.split(OUTER_SUFFIX)[0] + OUTER_SUFFIX
+                    outer, inner = generator.sample(submissions, 2)
+                    outer.output_uri, inner.output_uri = uri, f"{uri}/{INNER_NAME}"
             generators = [random.Random(generator.random()) for _ in submissions]
             with ThreadPoolExecutor() as executor:
                 states = list(executor.map(self.run_job, apis, generators, submissions))
@@ -329,11 +362,12 @@ class Clients:
         self.record_final_state()
 
     def run_baseline(self) -> dict[str, dict[str, str]]:
-        """Run each deterministic job without faults. Return the digests of its files."""
+        """Run deterministic jobs without faults. Return their and earlier jobs' digests."""
         self.start_fault_free_period()
         api = self.create_api_client()
-        expected_files = {}
-        for kind in DETERMINISTIC_JOB_KINDS:
+        expected_files = self.workload.read_expected_files()
+        large_job_kind = self.configuration.large_job_kind
+        for kind in [large_job_kind] if large_job_kind else DETERMINISTIC_JOB_KINDS:
             submission = Submission(
                 kind, kind, f"s3://output/{kind}", "lineage", 1, 0, time.time()
             )
@@ -359,9 +393,7 @@ class Clients:
         ]
         if directory := self.deployment.output_directory:
             with contextlib.suppress(FileNotFoundError):
-                paths += [
-                    name for name in list_files(directory) if name.startswith(".")
-                ]
+                paths += [name for name in list_files(directory) if "/." in f"/{name}"]
         return paths
 
     def download_output(self, output: OutputRead) -> None:
@@ -427,7 +459,13 @@ class Clients:
             max(5, self.deadline - time.time()),
         )
         wait_until(
-            lambda: not self.list_temporary_objects(outputs), CLEANUP_TIMEOUT_SECONDS
+            lambda: (
+                not (
+                    self.list_temporary_objects(outputs)
+                    or self.store.list_unfinished_uploads()
+                )
+            ),
+            CLEANUP_TIMEOUT_SECONDS,
         )
         self.recorder.record_event(
             FinalState(
@@ -436,10 +474,33 @@ class Clients:
                 job_logs,
                 self.find_cluster_errors(api),
                 self.list_temporary_objects(outputs),
+                self.store.list_unfinished_uploads(),
             )
         )
         for path in self.store.list_objects("cluster/state/decisions/"):
+            # A killed writer can leave a hidden temporary file in a directory.
+            if self.deployment.store_directory and "/." in path:
+                continue
             content = self.store.read_object(path) or b""
             self.recorder.record_event(
                 decode_decision(int(path.rsplit("/", 1)[1]), content)
             )
+        if self.deployment.store_directory:
+            self.record_file_writes(self.deployment.store_directory)
+
+    def record_file_writes(self, store_directory: Path) -> None:
+        """A file became visible between its modification and its last status change."""
+        for name, path in list_files(store_directory).items():
+            if not path.name.startswith("."):
+                with contextlib.suppress(FileNotFoundError):
+                    status = path.stat()
+                    end = status.st_ctime + FILE_TIME_TOLERANCE_SECONDS
+                    self.recorder.record_event(
+                        StoreRequest(
+                            "PUT_OBJECT",
+                            f"{STORE_PATH}/{name}",
+                            status.st_mtime,
+                            end,
+                            200,
+                        )
+                    )

@@ -13,12 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import network
-from promises.clients import STORE_URI, Clients, wait_until
+from promises.clients import Clients, wait_until
 from promises.history import Fault, Recorder
 from promises.nodes import NOTICE_SECONDS, Node
 from promises.store_client import ALL_REQUESTS
 
-DISK_SIZE = "1g"
 DECISIONS = "^cluster/state/decisions/"
 CHECKPOINTS = "^cluster/state/checkpoints/"
 PARTS = "^output/.*_parts/"
@@ -214,6 +213,14 @@ class ClusterFaults(ProcessFaults):
         raise ResourceBusyError
 
     def choose_coordinators(self) -> list[Node]:
+        if len(self.coordinators) > 3 and self.generator.random() < 0.5:
+            # The leader and one or two followers: the largest minority, or a majority.
+            leader = self.find_leader()
+            followers = [node for node in self.coordinators if node is not leader]
+            return [
+                leader,
+                *self.generator.sample(followers, self.generator.choice([1, 1, 2])),
+            ]
         return (
             [self.find_leader()]
             if self.generator.random() < 0.6
@@ -319,7 +326,7 @@ class ClusterFaults(ProcessFaults):
             self.clients.workload.launcher,
             "coordinator",
             "recover",
-            f"--store={STORE_URI}",
+            f"--store={self.clients.deployment.get_store_uri()}",
         ]
         environment = self.clients.workload.create_environment(self.store_node.address)
         with self.stop_nodes("recovery", lost_nodes):
@@ -341,7 +348,10 @@ class ClusterFaults(ProcessFaults):
     def inject_recovery(self) -> None:
         """Lose most or all disks, or fence a group that is intact."""
         count = self.generator.choice([0, 2, 2, 3, 3])
-        nodes = self.generator.sample(self.coordinators, count)
+        # Of five coordinators, 0, 3 or 5.
+        nodes = self.generator.sample(
+            self.coordinators, count * len(self.coordinators) // 3
+        )
         with self.reserve_resources(*self.coordinators, "membership"):
             self.recover_group(nodes)
             self.sleep_randomly(3, 6)
@@ -350,7 +360,11 @@ class ClusterFaults(ProcessFaults):
         choice = self.generator.random()
         if choice < 0.4:
             side = [
-                self.find_leader(),
+                *(
+                    self.choose_coordinators()
+                    if len(self.coordinators) > 3
+                    else [self.find_leader()]
+                ),
                 *self.generator.sample(self.workers, self.generator.randrange(3)),
             ]
         else:
@@ -425,7 +439,7 @@ class ClusterFaults(ProcessFaults):
                     pass
             self.sleep_randomly(1, 5)
             for disk in disks:
-                resize_disk(disk, DISK_SIZE)
+                resize_disk(disk, self.clients.configuration.disk_size)
             self.record_fault("free_disk", nodes)
 
     def inject_checkpoint_corruption(self) -> None:
@@ -486,12 +500,19 @@ class ClusterFaults(ProcessFaults):
             self.sleep_randomly(1, 4)
             self.clear_store_faults()
 
+    def wait_during_store_outage(self, min_seconds: float, max_seconds: float) -> None:
+        """Sleep, and record that the cluster's store is unreachable for that long."""
+        seconds = self.generator.uniform(min_seconds, max_seconds)
+        if not self.clients.deployment.store_directory:
+            self.record_fault("store_unreachable", [], seconds)
+        time.sleep(seconds)
+
     def inject_store_outage(self) -> None:
         """Reply 503 for longer than the 15 s for which a request is retried."""
         with self.reserve_resources(self.store_node):
             self.record_fault("store_outage", [])
             self.store.add_rule("*", PRODUCT_OBJECTS, "SLOW_DOWN", 0, ALL_REQUESTS)
-            self.sleep_randomly(16, 19)
+            self.wait_during_store_outage(16, 19)
             self.clear_store_faults()
 
     @contextlib.contextmanager

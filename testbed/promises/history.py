@@ -22,6 +22,8 @@ class Settings:
     expected_files: dict[str, dict[str, str]]
     # The stages of the submitted graph, by job kind.
     stages: dict[str, list[Json]]
+    # A directory has no request log: only the writes of its remaining files are known.
+    has_directory_store: bool = False
 
 
 @dataclass
@@ -106,6 +108,7 @@ class FinalState:
     job_logs: dict[str, list[str]]
     cluster_errors: list[str]
     temporary_objects: list[str]
+    unfinished_uploads: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import network
-from promises.clients import WORKER_COUNT, Clients, Deployment
+from promises.clients import STORE_PATH, WORKER_COUNT, Clients, Deployment
+from promises.configuration import get_configuration
+from promises.extended_faults import ExtendedFaults
 from promises.faults import (
-    DISK_SIZE,
     ClusterFaults,
     Reservations,
     list_fault_names,
@@ -19,9 +20,7 @@ from promises.faults import (
 )
 from promises.history import Recorder
 from promises.nodes import Node
-from promises.workload import Workload
-
-COORDINATOR_COUNT = 3
+from promises.workload import SPARSE_FILE_BYTES, Workload
 
 
 def find_libfaketime() -> Path:
@@ -37,15 +36,20 @@ def choose_fault_names(seed: int) -> list[str]:
         return ["coordinator_kill"]
     generator = random.Random(seed)
     names = generator.sample(list_fault_names(ClusterFaults), generator.randint(3, 6))
-    return names + generator.sample(
+    names += generator.sample(
         ["worker_kill", "leader_step_fault", "network_partition"], 1
     )
+    configuration = get_configuration(seed)
+    if configuration.has_directory_store and "clock_step" in names:
+        # The time of a decision is then its file's, which a coordinator's clock sets.
+        names.remove("clock_step")
+    return [*names, *configuration.fault_names]
 
 
-def mount_disk(directory: Path) -> Path:
+def mount_disk(directory: Path, size: str) -> Path:
     directory.mkdir(exist_ok=True)
     subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", directory],
+        ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory],
         check=True,
     )
     return directory
@@ -60,11 +64,17 @@ def run_seed(
 ) -> None:
     """Record a history in `directory`. Without faults, record the expected output."""
     recorder = Recorder(directory)
-    disks = mount_disk(directory / "disks")
+    configuration = get_configuration(seed)
+    disk_size = configuration.disk_size
+    disks = mount_disk(directory / "disks", disk_size)
+    if configuration.large_job_kind == "wide":
+        mount_disk(workload.sparse_file.parent, disk_size)
+        with workload.sparse_file.open("wb") as file:
+            file.truncate(SPARSE_FILE_BYTES)
     # Workers on loopback use another handshake, so some runs have no separate addresses.
     uses_loopback = "network_partition" not in fault_names and seed % 3 == 0
     names = ["store"]
-    names += [f"coordinator{index}" for index in range(COORDINATOR_COUNT)]
+    names += [f"coordinator{index}" for index in range(configuration.coordinator_count)]
     names += [f"worker{index}" for index in range(WORKER_COUNT)]
     addresses = [
         f"127.0.0.1:{7000 + 10 * index}"
@@ -73,12 +83,23 @@ def run_seed(
         for index in range(len(names))
     ]
     deployment = Deployment(
-        addresses[1 : 1 + COORDINATOR_COUNT],
+        addresses[1 : 1 + configuration.coordinator_count],
         addresses[0],
-        mount_disk(disks / "outputs"),
+        mount_disk(disks / "outputs", disk_size),
+        # Inside the stand-in's data directory, where the clients read the cluster's store.
+        store_directory=disks / "store/data" / STORE_PATH
+        if configuration.has_directory_store
+        else None,
     )
     nodes = [
-        Node(name, address, mount_disk(disks / name), workload, deployment, recorder)
+        Node(
+            name,
+            address,
+            mount_disk(disks / name, disk_size),
+            workload,
+            deployment,
+            recorder,
+        )
         for name, address in zip(names, addresses, strict=True)
     ]
     network.run_ip_commands(["link set lo up"])
@@ -110,7 +131,7 @@ def run_seed(
             futures = [
                 executor.submit(
                     run_faults,
-                    ClusterFaults(
+                    ExtendedFaults(
                         random.Random(f"{seed}-{index}"), nodes, clients, reservations
                     ),
                     fault_names,

@@ -120,6 +120,12 @@ MUTANTS = {
         "0",
         "worker_shortage",
     ),
+    "store_outages": Mutant(
+        "StoreProbe",
+        "isResponding != isReachable",
+        "false",
+        "long_store_outage",
+    ),
     "accounting": Mutant(
         "JobReports",
         "job.usefulMicros / 1e6",

@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from promises.clients import SLOTS_PER_WORKER, STORE_URI, Deployment
+from promises.clients import SLOTS_PER_WORKER, Deployment
 from promises.history import ProcessEvent, Recorder
 from promises.workload import Workload
 
@@ -52,7 +52,11 @@ class Node:
             f"--credentials={self.workload.credentials}",
         ]
         if self.role == "coordinator":
-            return [*common, f"--address={self.address}", f"--store={STORE_URI}"]
+            return [
+                *common,
+                f"--address={self.address}",
+                f"--store={self.deployment.get_store_uri()}",
+            ]
         endpoint = [f"--host={self.host}", f"--port={self.port}"]
         if self.role == "store":
             return [

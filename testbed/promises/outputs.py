@@ -11,6 +11,9 @@ from promises.reference import Outputs, find_wrong_outputs
 from promises.store_client import StoreClient
 
 MANIFEST_NAME = "_manifest.json"
+# An output path with OUTER_SUFFIX can contain another job's output, named INNER_NAME.
+OUTER_SUFFIX = "-outer"
+INNER_NAME = "inner"
 
 
 def list_files(directory: Path) -> dict[str, Path]:
@@ -31,6 +34,12 @@ class OutputReader:
         result = OutputRead(uri, time.time(), 0)
         scheme, _, path = uri.partition("://")
         local_files = list_files(Path(path)) if scheme == "file" else {}
+        if uri.endswith(OUTER_SUFFIX):
+            local_files = {
+                name: file
+                for name, file in local_files.items()
+                if not name.startswith((f"{INNER_NAME}/", ".spotline-"))
+            }
 
         def read_file(name: str) -> bytes | None:
             if scheme == "s3":

@@ -12,6 +12,8 @@ from typing import NamedTuple
 ROW_COUNT = 9000
 MODULUS = 1_000_003
 SAMPLE_FRACTION = 0.3
+REPETITION_COUNT = 20
+WIDE_PARTITION_COUNT = 7000
 
 # The lines of each output of a job, in the order of its part files.
 Outputs = dict[str, list[str]]
@@ -163,6 +165,18 @@ def compare_nondeterministic(outputs: Outputs) -> dict[str, bool]:
     }
 
 
+def compare_large_objects(outputs: Outputs) -> dict[str, bool]:
+    rows = generate_rows() * REPETITION_COUNT
+    lines = [f"{index}\t{row.payload}" for index, row in enumerate(rows)]
+    return {"large": outputs["large"] == lines}
+
+
+def compare_wide(outputs: Outputs) -> dict[str, bool]:
+    rows = [Row(index, index * 32, 0, "") for index in range(WIDE_PARTITION_COUNT)]
+    lines = format_lines(mix_keys(mix_keys(mix_keys(rows))))
+    return {"final": sorted(outputs["final"]) == sorted(lines)}
+
+
 def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
     """Return a description of each difference between `outputs` and the reference."""
     compare_outputs = {
@@ -171,6 +185,8 @@ def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
         "chain": compare_chain,
         "changed_input": compare_chain,
         "nondeterministic": compare_nondeterministic,
+        "large_objects": compare_large_objects,
+        "wide": compare_wide,
     }.get(kind)
     if compare_outputs is None:
         return [f"a job of kind={kind} has no valid output"]

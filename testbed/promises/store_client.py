@@ -101,6 +101,16 @@ class StoreClient:
                 return paths
             parameters["continuation-token"] = token
 
+    def list_unfinished_uploads(self) -> list[str]:
+        """Return the paths of up to 1,000 multipart uploads per bucket. Fault rules apply."""
+        return [
+            f"{bucket}/{key.text}"
+            for bucket in ("cluster", "output")
+            for key in ElementTree.fromstring(
+                self.send_request("GET", bucket, {"uploads": ""}) or b""
+            ).findall("{*}Upload/{*}Key")
+        ]
+
     def add_rule(
         self,
         method: str,

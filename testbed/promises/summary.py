@@ -22,6 +22,14 @@ def count_events(timeline: Timeline) -> Counter[str]:
         request.operation == "GET_OBJECT" and request.path.startswith(CHECKPOINT_PREFIX)
         for request in timeline.requests
     )
+    counts.update(
+        f"multipart.{request.operation.lower()}.{request.path.split('/')[0]}"
+        for request in timeline.requests
+        if request.operation.endswith("_UPLOAD") and request.status in (200, 204)
+    )
+    counts.update(
+        f"refusal.{call.code}" for call in timeline.calls if call.status == 409
+    )
     for job in timeline.jobs:
         counts[f"job.{job.get_final_state()}"] += 1
         counts[f"kind.{job.submission.kind}.{job.get_final_state()}"] += 1

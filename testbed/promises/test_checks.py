@@ -164,6 +164,25 @@ class CheckTest(unittest.TestCase):
             Call("get", "rival", "leader", 13, 14, 200, reports=[report]),
         )
 
+    def test_rejects_two_jobs_on_nested_paths(self) -> None:
+        report = {"job_id": "bb", "name": "rival", "state": "running"}
+        for uri in (f"{OUTPUT_URI}/inner", "s3://output"):
+            self.assert_violation(
+                "output_reservation",
+                "at the same time",
+                replace(self.submission, key="rival", output_uri=uri),
+                Call("submit", "rival", "leader", 11, 12, 200, reports=[report]),
+                Call("get", "rival", "leader", 13, 14, 200, reports=[report]),
+            )
+
+    def test_rejects_reservation_by_ended_outer_job(self) -> None:
+        self.assert_violation(
+            "output_reservation",
+            "was free",
+            replace(self.submission, key="other", output_uri=f"{OUTPUT_URI}/inner"),
+            Call("submit", "other", "leader", 20, 21, 409, "output_reserved"),
+        )
+
     def test_rejects_refusal_of_free_path(self) -> None:
         self.assert_violation(
             "output_reservation",
@@ -189,6 +208,12 @@ class CheckTest(unittest.TestCase):
 
     def test_rejects_save_before_upload(self) -> None:
         self.upload.fault, self.upload.end = "HOLD_BEFORE", 15
+        self.assert_violation("checkpoint_durability", "was not stored")
+
+    def test_rejects_save_before_multipart_completion(self) -> None:
+        self.upload.operation = "COMPLETE_UPLOAD"
+        self.assertEqual({}, find_violations(History(self.events)))
+        self.upload.operation = "UPLOAD_PART"
         self.assert_violation("checkpoint_durability", "was not stored")
 
     def test_rejects_checkpoint_without_all_partitions(self) -> None:
@@ -299,6 +324,18 @@ class CheckTest(unittest.TestCase):
         self.assert_violation("stalls", "was running with fewer")
         self.assert_violation("stalls", "without ever having enough workers")
 
+    def test_rejects_running_job_during_store_outage(self) -> None:
+        outage = Fault("store_unreachable", 8, value=7)
+        self.assert_violation("store_outages", "was still running", outage)
+        self.saved_report.reports[0] |= {"state": "stalled", "stall_reason": "store"}
+        self.assertEqual({}, find_violations(History([*self.events, outage])))
+
+    def test_rejects_end_during_store_outage(self) -> None:
+        outage = Fault("store_unreachable", 13.5, value=2)
+        for state in ("failed", "completed"):
+            self.saved_report.reports[0]["state"] = state
+            self.assert_violation("store_outages", f"became {state}", outage)
+
     def test_rejects_wrong_times(self) -> None:
         self.final_report |= {"wall_seconds": 20, "compute_seconds": 0.05}
         self.assert_violation("accounting", "wall_seconds=20")
@@ -307,6 +344,11 @@ class CheckTest(unittest.TestCase):
     def test_rejects_remaining_checkpoint(self) -> None:
         self.final_state.temporary_objects.append(CHECKPOINT)
         self.assert_violation("cleanup", "remains")
+
+    def test_rejects_abandoned_multipart_upload(self) -> None:
+        self.final_state.unfinished_uploads.append(CHECKPOINT)
+        creation = create_request("CREATE_UPLOAD", CHECKPOINT, 12)
+        self.assert_violation("cleanup", "the multipart upload", creation)
 
     def test_rejects_crash(self) -> None:
         self.assert_violation(

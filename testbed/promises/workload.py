@@ -11,12 +11,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises.history import Json
-from promises.reference import generate_rows
+from promises.reference import WIDE_PARTITION_COUNT, generate_rows
 from promises.store_client import REGION, StoreClient
 
 DETERMINISTIC_JOB_KINDS = ("ordered", "skewed_join", "chain", "changed_input")
-JOB_KINDS = (*DETERMINISTIC_JOB_KINDS, "nondeterministic", "throwing")
+JOB_KINDS = (
+    *DETERMINISTIC_JOB_KINDS,
+    "nondeterministic",
+    "throwing",
+    "large_objects",
+    "wide",
+)
 CHANGED_INPUT_PATH = "mutable/rows.tsv"
+# A source has sqrt(bytes / 32 KiB) tasks, and one file gets one split less than that.
+SPARSE_FILE_BYTES = (WIDE_PARTITION_COUNT + 1) ** 2 * 32768
 
 
 class SubmissionCapture(http.server.BaseHTTPRequestHandler):
@@ -54,6 +62,7 @@ class Workload:
         self.launcher = str(installation / "bin/spotline")
         self.credentials = directory / "credentials"
         self.input_directory = directory / "input"
+        self.sparse_file = directory / "sparse/input"
         self.jar = directory / "jobs.jar"
         self.requests_file = directory / "requests.json"
         self.expected_file = directory / "expected.json"
@@ -137,7 +146,10 @@ class Workload:
             threading.Thread(target=server.serve_forever, daemon=True).start()
 
             def submit_job(kind: str) -> None:
-                glob = CHANGED_INPUT_PATH if kind == "changed_input" else "input/*"
+                glob = {
+                    "changed_input": f"s3://{CHANGED_INPUT_PATH}",
+                    "wide": f"file://{self.sparse_file}",
+                }.get(kind, "s3://input/*")
                 result = subprocess.run(
                     [
                         self.launcher,
@@ -146,7 +158,7 @@ class Workload:
                         "promises.CheckedJob",
                         f"--coordinators=127.0.0.1:{server.server_port}",
                         f"--credentials={self.credentials}",
-                        f"--input=s3://{glob}",
+                        f"--input={glob}",
                         "--output=s3://output/captured",
                         f"--arg=kind={kind}",
                         "--arg=tag=captured",

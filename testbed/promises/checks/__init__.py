@@ -23,6 +23,7 @@ CHECKS: dict[str, Callable[[Timeline], Iterator[str]]] = {
     "completion": jobs.check_completion,
     "failover": jobs.check_failover,
     "stalls": reports.check_stalls,
+    "store_outages": reports.check_store_outages,
     "accounting": reports.check_accounting,
     "cleanup": reports.check_cleanup,
     "internal_errors": reports.check_internal_errors,

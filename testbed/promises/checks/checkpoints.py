@@ -59,8 +59,9 @@ def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
                     get_earliest_effect_time(write)
                     for write in timeline.writes.get(path, [])
                 ]
-                is_unlogged = not write_times and timeline.was_store_restarted(
-                    job.submission.time
+                is_unlogged = not write_times and (
+                    timeline.settings.has_directory_store
+                    or timeline.was_store_restarted(job.submission.time)
                 )
                 if (
                     min(write_times, default=math.inf) > record.latest

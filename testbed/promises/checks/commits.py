@@ -4,7 +4,9 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from promises.checks.timeline import DECISION_PREFIX, Timeline
+from promises.api_client import TERMINAL_STATES
+from promises.checks.timeline import DECISION_PREFIX, Job, Timeline
+from promises.history import Call
 from promises.outputs import MANIFEST_NAME
 
 
@@ -98,34 +100,50 @@ def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
                 yield f"{job}: the published object {deletion.path} was deleted"
 
 
+def contains_output(outer: Job, inner: Job) -> bool:
+    """Return whether the output path of `outer` equals or contains that of `inner`."""
+    return f"{inner.submission.output_uri}/".startswith(
+        f"{outer.submission.output_uri}/"
+    )
+
+
+def explains_refusal(other: Job, job: Job, call: Call) -> bool:
+    """Return whether `other` can have caused the status 409 of `job`'s submission `call`."""
+    if other is job or other.submission.time >= call.end:
+        return False
+    if contains_output(job, other):
+        # The attempts of an ended job inside the path are data until they are deleted.
+        return other.get_first_reply_time("failed", "cancelled") > call.start or (
+            call.code == "output_exists" and not contains_output(other, job)
+        )
+    return (
+        contains_output(other, job)
+        and other.get_first_reply_time(*TERMINAL_STATES) > call.start
+    )
+
+
 def check_output_reservation(timeline: Timeline) -> Iterator[str]:
     """A path belongs to one job at a time, and is refused only if it has another job."""
     accepted_jobs = [job for job in timeline.jobs if job.ids]
     for first, second in itertools.combinations(accepted_jobs, 2):
-        if first.submission.output_uri != second.submission.output_uri:
+        if not contains_output(first, second) and not contains_output(second, first):
             continue
         acceptance_time = max(
             first.get_first_reply_time(), second.get_first_reply_time()
         )
+        # A completed output excludes a later job at or above its path, but not inside it.
         if all(
-            job.get_final_state() == "completed"
+            (job.get_final_state() == "completed" and contains_output(other, job))
             or any(
-                call.start > acceptance_time
-                and report["state"] not in ("failed", "cancelled")
+                call.start > acceptance_time and report["state"] not in TERMINAL_STATES
                 for call, report in job.observations
             )
-            for job in (first, second)
+            for job, other in ((first, second), (second, first))
         ):
             yield f"{first} and {second} held the same output path at the same time"
     for job in timeline.jobs:
         for call in job.select_calls("submit", 409):
-            if not any(
-                other is not job
-                and other.submission.output_uri == job.submission.output_uri
-                and other.submission.time < call.end
-                and other.get_first_reply_time("failed", "cancelled") > call.start
-                for other in accepted_jobs
-            ):
+            if not any(explains_refusal(other, job, call) for other in accepted_jobs):
                 yield f"{job} was refused with code={call.code}, although its output path was free"
 
 

@@ -8,6 +8,8 @@ from promises.checks.timeline import Timeline
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
+# The leader probes the store for 3.5 s, and 1.5 s of slack.
+OUTAGE_DETECTION_SECONDS = 5
 WALL_TIME_TOLERANCE_SECONDS = 1
 DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
 
@@ -62,6 +64,35 @@ def check_stalls(timeline: Timeline) -> Iterator[str]:
                 yield f"{job} was stalled without a reason"
 
 
+def check_store_outages(timeline: Timeline) -> Iterator[str]:
+    """While the store is unreachable, a job is stalled unless its end was logged before."""
+    resume_times = [
+        fault.time
+        for fault in timeline.select_faults("resume")
+        if any(target.startswith("coordinator") for target in fault.targets)
+    ]
+    for outage in timeline.select_faults("store_unreachable"):
+        for job in timeline.jobs:
+            for call, report in job.observations:
+                if call.start < outage.time or call.end > outage.time + outage.value:
+                    continue
+                # A paused coordinator cannot detect an outage.
+                start = max(
+                    [
+                        outage.time,
+                        *(time for time in resume_times if time < call.end + 1),
+                    ]
+                )
+                state = report["state"]
+                if state in TERMINAL_STATES:
+                    if job.get_earliest_time("ended") > call.end:
+                        yield f"{job} became {state} during the store outage from {outage.time:.3f}"
+                elif (
+                    state != "stalled" and call.start > start + OUTAGE_DETECTION_SECONDS
+                ):
+                    yield f"{job} was still {state} during the store outage from {outage.time:.3f}, by {call.operation}"
+
+
 def check_accounting(timeline: Timeline) -> Iterator[str]:
     """Wall time agrees with the clients' clock, and compute time with the task log."""
     clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
@@ -96,7 +127,18 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
 
 def check_cleanup(timeline: Timeline) -> Iterator[str]:
     """An ended job leaves no object in the store, except uploads that arrived after its end."""
-    for path in timeline.final_state.temporary_objects:
+    remainders = [
+        (path, timeline.writes.get(path, []))
+        for path in timeline.final_state.temporary_objects
+    ]
+    for path in timeline.final_state.unfinished_uploads:
+        creations = [
+            request
+            for request in timeline.requests
+            if (request.operation, request.path) == ("CREATE_UPLOAD", path)
+        ]
+        remainders.append((f"the multipart upload of {path}", creations))
+    for path, writes in remainders:
         job = next(
             (job for job_id, job in timeline.jobs_by_id.items() if job_id in path), None
         )
@@ -108,9 +150,7 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
             if job.get_final_state() in TERMINAL_STATES
             else None
         )
-        upload_time = max(
-            (write.end for write in timeline.writes.get(path, [])), default=math.inf
-        )
+        upload_time = max((write.end for write in writes), default=math.inf)
         if ended and upload_time < ended.earliest:
             yield f"{job} has ended, and {path} remains"
 

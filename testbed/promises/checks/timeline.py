@@ -22,7 +22,7 @@ from promises.history import (
 DECISION_PREFIX = "cluster/state/decisions/"
 CHECKPOINT_PREFIX = "cluster/state/checkpoints/"
 DELETE_OPERATIONS = ("DELETE_OBJECT", "DELETE_OBJECTS")
-WRITE_OPERATIONS = ("PUT_OBJECT", "COMPLETE_MULTIPART_UPLOAD")
+WRITE_OPERATIONS = ("PUT_OBJECT", "COMPLETE_UPLOAD")
 
 
 @dataclass

@@ -6,6 +6,7 @@ import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32;
 
@@ -27,6 +28,7 @@ public final class CheckedJob implements Job {
     record KeyCount(long key, long count) {}
 
     private static final long MODULUS = 1_000_003;
+    private static final int REPETITION_COUNT = 20;
 
     @Override
     public void define(Pipeline pipeline) {
@@ -34,15 +36,21 @@ public final class CheckedJob implements Job {
                 new TaskLog(
                         pipeline.getArgument("tag"),
                         Long.parseLong(pipeline.getArgument("delay_millis")));
-        Dataset<Row> rows =
-                log.addProbe(pipeline.readTsv(pipeline.getArgument("input"), Row.class), "read");
         String kind = pipeline.getArgument("kind");
+        String input = pipeline.getArgument("input");
+        Dataset<Row> source =
+                kind.equals("wide")
+                        ? pipeline.read(input, new SplitFormat())
+                        : pipeline.readTsv(input, Row.class);
+        Dataset<Row> rows = log.addProbe(source, "read");
         switch (kind) {
             case "ordered" -> defineOrdered(rows, log);
             case "skewed_join" -> defineSkewedJoin(rows, log);
             case "chain", "changed_input" -> defineChain(rows, log);
             case "nondeterministic" -> defineNondeterministic(rows, log);
             case "throwing" -> defineThrowing(rows, log);
+            case "large_objects" -> defineLargeObjects(rows, log);
+            case "wide" -> defineWide(rows, log);
             default -> throw new IllegalArgumentException("kind=" + kind + " is unknown");
         }
     }
@@ -159,6 +167,38 @@ public final class CheckedJob implements Job {
         Dataset<Row> shuffled = log.addProbe(tagged.keyByLong(Row::id).getValues(), "shuffled");
         shuffled.writeText("early", Row::formatLine);
         log.addProbe(shuffled.keyByLong(row -> row.id() / 3).getValues(), "reshuffled")
+                .writeText("final", Row::formatLine);
+    }
+
+    /** One partition and one part file exceed 64 MiB, so they need multipart uploads. */
+    private static void defineLargeObjects(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> repeated =
+                rows.keyByLong(row -> 0)
+                        .groupByKey(
+                                Row.class,
+                                (Long key, Iterable<Row> values, Emitter<Row> output) -> {
+                                    for (int count = 0; count < REPETITION_COUNT; count++) {
+                                        values.forEach(output::emit);
+                                    }
+                                });
+        Dataset<Row> indexed =
+                log.addProbe(repeated, "repeated")
+                        .mapWithIndex(Row.class, (index, row) -> row.withKey(index));
+        log.addProbe(indexed, "indexed")
+                .writeText("large", row -> row.key() + "\t" + row.payload());
+    }
+
+    /** Three stages have one task per split. Small ones follow, so the job outlives their data. */
+    private static void defineWide(Dataset<Row> rows, TaskLog log) {
+        Dataset<Row> wide = rows;
+        for (String probeName : List.of("wide1", "wide2")) {
+            Dataset<Row> indexed =
+                    wide.mapWithIndex(
+                            Row.class,
+                            (index, row) -> new Row(index, row.key() * 31 + index, 0, ""));
+            wide = log.addProbe(indexed, probeName);
+        }
+        mixKeys(mixKeys(mixKeys(wide, log, "mix1"), log, "mix2"), log, "mix3")
                 .writeText("final", Row::formatLine);
     }
 

@@ -1,0 +1,36 @@
+"""The cluster, the additional job and the additional faults that a seed selects."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Configuration:
+    coordinator_count: int = 3
+    # Client 1 submits only jobs of this kind, unless it is empty.
+    large_job_kind: str = ""
+    disk_size: str = "1g"
+    has_directory_store: bool = False
+    has_nested_outputs: bool = False
+    # Faults of `ExtendedFaults`. A repeated name is chosen more often.
+    fault_names: tuple[str, ...] = ()
+
+
+# By the seed's thousands. All other seeds have the default configuration.
+CONFIGURATIONS = {
+    6: Configuration(
+        coordinator_count=5,
+        fault_names=("multiple_empty_disks", "long_store_outage"),
+    ),
+    7: Configuration(
+        large_job_kind="large_objects",
+        disk_size="3g",
+        fault_names=("multipart_step_fault", "multipart_transfer_fault") * 2,
+    ),
+    8: Configuration(large_job_kind="wide"),
+    9: Configuration(has_nested_outputs=True, fault_names=("long_store_outage",)),
+    10: Configuration(has_directory_store=True, has_nested_outputs=True),
+}
+
+
+def get_configuration(seed: int) -> Configuration:
+    return CONFIGURATIONS.get(seed // 1000, Configuration())

@@ -1,0 +1,70 @@
+"""The faults that only a configuration or --faults selects.
+
+A seed samples from the methods of `ClusterFaults`, so a new one would change every seed.
+"""
+
+import contextlib
+import time
+
+from promises.faults import CHECKPOINTS, PARTS, PRODUCT_OBJECTS, ClusterFaults
+from promises.history import Fault
+from promises.store_client import ALL_REQUESTS
+
+# POST is the creation or the completion of a multipart upload.
+MULTIPART_STEPS = [("POST", f"{CHECKPOINTS}|{PARTS}", 1)]
+
+
+class ExtendedFaults(ClusterFaults):
+    def inject_multiple_empty_disks(self) -> None:
+        """At least one member keeps its disk, so the group must repair itself."""
+        count = self.generator.choice([2, *range(2, len(self.coordinators))])
+        nodes = self.generator.sample(self.coordinators, count)
+        with self.reserve_resources(*nodes, "membership"):
+            self.require_all_members()
+            with self.stop_nodes("multiple_empty_disks", nodes):
+                for node in nodes:
+                    node.erase_disk()
+                self.sleep_randomly(0, 1)
+
+    def inject_long_store_outage(self) -> None:
+        """Kill or pause the store, or let it reply 503, until jobs must be stalled."""
+        name = self.generator.choice(["store_kill", "store_pause", "store_slow_down"])
+        with self.reserve_resources(self.store_node):
+            with contextlib.ExitStack() as stack:
+                if name == "store_kill":
+                    stack.enter_context(self.stop_nodes(name, [self.store_node]))
+                elif name == "store_pause":
+                    stack.enter_context(self.pause_nodes(name, [self.store_node]))
+                else:
+                    self.record_fault(name, [])
+                    self.store.add_rule(
+                        "*", PRODUCT_OBJECTS, "SLOW_DOWN", 0, ALL_REQUESTS
+                    )
+                self.wait_during_store_outage(7, 10)
+            self.clear_store_faults()
+
+    def inject_multipart_step_fault(self) -> None:
+        names = ["worker_kill", "worker_kill", "worker_pause", "coordinator_kill"]
+        with self.hold_request(MULTIPART_STEPS):
+            self.apply_fault(self.generator.choice(names))
+
+    def inject_multipart_transfer_fault(self) -> None:
+        """Apply a fault just after a step of a multipart upload, usually its creation."""
+        with self.hold_request([(*MULTIPART_STEPS[0][:2], 0)]):
+            key = self.store.list_held_requests()[0]["key"]
+        if self.generator.random() < 0.6:
+            names = ["worker_kill", "store_kill", "partition_corruption", "full_disk"]
+            self.sleep_randomly(0, 0.1)
+            self.apply_fault(self.generator.choice(names))
+            return
+        method = self.generator.choice(["PUT", "POST", "*"])
+        action = self.generator.choice(["DROP_REPLY", "DROP_REPLY", "SLOW_DOWN"])
+        count = self.generator.choice([1, 3, ALL_REQUESTS])
+        with self.reserve_resources(self.store_node):
+            self.store.add_rule(method, key, action, 0, count)
+            self.recorder.record_event(
+                Fault(f"multipart_{action.lower()}", time.time(), [method, key], count)
+            )
+            # A request is retried for 15 s, after which the upload is aborted.
+            time.sleep(self.generator.choice([2, 17]) if count == ALL_REQUESTS else 2)
+            self.clear_store_faults()
