@@ -62,7 +62,8 @@ class AotCacheIT {
         // The heap is sized for 1 TB of memory, but only reserved, so this runs on any machine.
         launcher.setVariable(
                 "SPOTLINE_JVM_OPTIONS", "-XX:MaxRAM=1t -Xms64m -XX:AOTMode=on -Xlog:aot=info");
-        Result result = launcher.checkCommand((commandLine + " --version").split(" "));
+        Result result =
+                launcher.checkCommand((Object[]) (commandLine + " --version").split(" ", -1));
 
         assertThat(result.output()).contains("Using AOT-linked classes: true");
     }
