@@ -59,11 +59,13 @@ final class SliceAssigner {
                 waitingSlices.add(slice);
                 continue;
             }
-            Peer holder = selectHolder(slice);
             if (!slice.hasFailedOnWorker(context.workerId()) && isLocal(slice)) {
                 slice.withdrawOffer();
                 localSlices.add(slice);
-            } else if (holder != null) {
+                continue;
+            }
+            Peer holder = selectHolder(slice);
+            if (holder != null) {
                 requests.assignToHolder(slice, holder);
             } else {
                 waitingSlices.add(slice);
