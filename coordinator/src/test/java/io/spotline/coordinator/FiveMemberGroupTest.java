@@ -1,5 +1,6 @@
 package io.spotline.coordinator;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -19,7 +20,7 @@ class FiveMemberGroupTest {
             group.wipeMember(leader);
             group.wipeMember(follower);
             group.startAllMembers();
-            TestGroup.waitUntil(
+            waitUntil(
                     "both replacements vote",
                     () ->
                             isVotingReplacement(group.getHealth(leader))

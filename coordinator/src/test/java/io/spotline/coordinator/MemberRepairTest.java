@@ -1,6 +1,6 @@
 package io.spotline.coordinator;
 
-import static io.spotline.coordinator.TestGroup.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.coordinator.metadata.StoredFormat;

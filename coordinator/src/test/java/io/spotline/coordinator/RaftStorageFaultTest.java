@@ -1,7 +1,7 @@
 package io.spotline.coordinator;
 
 import static io.spotline.coordinator.GroupFailureTest.copyDirectory;
-import static io.spotline.coordinator.TestGroup.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 

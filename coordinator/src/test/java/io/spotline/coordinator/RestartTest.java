@@ -2,7 +2,7 @@ package io.spotline.coordinator;
 
 import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
 import static io.spotline.coordinator.ScriptedWorker.createRegistration;
-import static io.spotline.coordinator.TestGroup.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

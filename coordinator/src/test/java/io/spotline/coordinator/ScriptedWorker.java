@@ -1,5 +1,6 @@
 package io.spotline.coordinator;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.protocol.message.JobStart;
@@ -69,7 +70,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
         // This request waits for the scheduler's start.
         group.listJobIds();
         ScriptedWorker worker = new ScriptedWorker(group, group.findLeaderIndex(), registration);
-        TestGroup.waitUntil("the leader replies", () -> !worker.messages.isEmpty());
+        waitUntil("the leader replies", () -> !worker.messages.isEmpty());
         return worker;
     }
 
@@ -79,7 +80,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
 
     /** Waits for a task, and returns the registration with which this worker would reconnect. */
     Registration.Builder awaitNextRegistration() throws Exception {
-        TestGroup.waitUntil(
+        waitUntil(
                 "a task is leased",
                 () -> messages.stream().anyMatch(LeaderMessage::hasResolvedPosition));
         Registration.Builder next =
@@ -95,7 +96,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
     /** Writes and reports the next {@code taskCount} tasks. Part i holds the line i. */
     void completeTasks(int taskCount) throws Exception {
         for (int count = 0; count < taskCount; count++) {
-            TestGroup.waitUntil("a task is leased", () -> !tasks.isEmpty());
+            waitUntil("a task is leased", () -> !tasks.isEmpty());
             TaskSpec task = tasks.remove();
             JobStart job = jobsById.get(task.getKey().getJobId());
             Stage stage = job.getGraph().getStages(task.getKey().getStageIndex());

@@ -1,5 +1,6 @@
 package io.spotline.coordinator;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -38,7 +39,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -90,16 +90,6 @@ public final class TestGroup implements AutoCloseable {
             } catch (IOException _) {
                 // Try the next ports.
             }
-        }
-    }
-
-    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.call()) {
-            assertThat(System.nanoTime() - deadlineNanos)
-                    .as("waiting until " + description)
-                    .isNegative();
-            Thread.sleep(20);
         }
     }
 

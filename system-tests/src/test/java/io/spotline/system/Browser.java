@@ -1,5 +1,7 @@
 package io.spotline.system;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +71,7 @@ final class Browser implements AutoCloseable {
     }
 
     void awaitText(String selector, String expected) throws Exception {
-        Conditions.waitUntil(
+        waitUntil(
                 selector + " contains " + expected,
                 () -> getTexts(selector).stream().anyMatch(text -> text.contains(expected)));
     }

@@ -1,6 +1,6 @@
 package io.spotline.system;
 
-import static io.spotline.system.Conditions.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -12,6 +12,7 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.system.Launcher.RunningCommand;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SleepingJob;
+import io.spotline.testsupport.Conditions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,7 +81,7 @@ class ClusterLifecycleIT {
         Path control = Files.createDirectory(directory.resolve("control"));
         Path gate = Files.createFile(control.resolve("hold-1"));
         try (ApiClient client = cluster.createClient(Conditions.TIMEOUT)) {
-            Conditions.waitUntil(
+            waitUntil(
                     "an idle worker is released",
                     () -> client.getClusterStatus().getWorkersCount() == 1);
             assertThat(client.getClusterStatus().getUsableWorkerCount()).isEqualTo(1);
@@ -94,10 +95,10 @@ class ClusterLifecycleIT {
                     "--deadline=1s",
                     "--max-bill-ratio=0.33");
 
-            Conditions.waitUntil(
+            waitUntil(
                     "a worker is started", () -> client.getClusterStatus().getWorkersCount() == 2);
         }
-        Conditions.waitUntil(
+        waitUntil(
                 "the status warns",
                 () ->
                         launcher.checkCommand("status")

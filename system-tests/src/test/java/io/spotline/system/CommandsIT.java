@@ -1,6 +1,6 @@
 package io.spotline.system;
 
-import static io.spotline.system.Conditions.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -19,6 +19,7 @@ import io.spotline.protocol.transport.Addresses;
 import io.spotline.system.Launcher.Result;
 import io.spotline.system.jobs.ParseNumbersJob;
 import io.spotline.system.jobs.SleepingJob;
+import io.spotline.testsupport.Conditions;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,8 +1,9 @@
 package io.spotline.system;
 
-import static io.spotline.system.Conditions.TIMEOUT;
-import static io.spotline.system.Conditions.waitUntil;
 import static io.spotline.system.TestCluster.OUTPUT_URI;
+import static io.spotline.testsupport.Conditions.TIMEOUT;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -214,7 +215,7 @@ class FailureModesIT {
                         .toList();
         assertThat(parts).isNotEmpty();
         for (File part : parts) {
-            TestFiles.flipBit(part.toPath());
+            flipBit(part.toPath());
         }
         cluster.storeFaults.clearRules();
 

@@ -1,6 +1,6 @@
 package io.spotline.system;
 
-import static io.spotline.system.Conditions.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,7 +13,7 @@ import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.examples.nightly.NightlyPipeline;
 import io.spotline.examples.nightly.Scale;
 import io.spotline.storage.S3Config.AccessKey;
-import io.spotline.testbed.store.MinioServer;
+import io.spotline.testsupport.MinioServer;
 import java.net.URI;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,8 @@
 package io.spotline.system;
 
-import static io.spotline.system.Conditions.TIMEOUT;
-import static io.spotline.system.Conditions.waitUntil;
+import static io.spotline.testsupport.Conditions.TIMEOUT;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.LocalCluster;
@@ -174,7 +175,7 @@ class RecoveryIT {
                         .toList();
         assertThat(files).hasSize(1);
 
-        TestFiles.flipBit(files.getFirst());
+        flipBit(files.getFirst());
         cluster.releaseStage(0);
 
         JobReport report = cluster.awaitCorrectOutput(jobId);

@@ -1,5 +1,6 @@
 package io.spotline.system;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Job;
@@ -16,6 +17,7 @@ import io.spotline.storage.OutputReader;
 import io.spotline.storage.S3Config;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.testbed.store.FaultClient;
+import io.spotline.testsupport.Conditions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -107,14 +109,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     void awaitStageStart(int stageIndex) throws Exception {
-        Conditions.waitUntil("stage " + stageIndex + " runs", () -> countAttempts(stageIndex) > 0);
+        waitUntil("stage " + stageIndex + " runs", () -> countAttempts(stageIndex) > 0);
     }
 
     /** Returns the first report that satisfies {@code condition}; fails if the job ends first. */
     JobReport awaitReport(String jobId, String description, Predicate<JobReport> condition)
             throws Exception {
         JobReport[] lastReport = new JobReport[1];
-        Conditions.waitUntil(
+        waitUntil(
                 description,
                 () -> {
                     lastReport[0] = client.getJob(jobId);

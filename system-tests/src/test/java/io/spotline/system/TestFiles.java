@@ -1,7 +1,6 @@
 package io.spotline.system;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -62,15 +61,5 @@ final class TestFiles {
             }
         }
         return jar;
-    }
-
-    static void flipBit(Path file) throws Exception {
-        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-            long offset = content.length() / 2;
-            content.seek(offset);
-            int value = content.read();
-            content.seek(offset);
-            content.write(value ^ 1);
-        }
     }
 }

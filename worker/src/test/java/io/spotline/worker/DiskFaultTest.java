@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.PartitionInfo;

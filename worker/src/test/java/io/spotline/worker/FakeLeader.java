@@ -1,5 +1,7 @@
 package io.spotline.worker;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
+
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.WorkerEvent;
@@ -42,9 +44,8 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
         }
 
         /** Removes and returns the first event of {@code kind}, waiting for it if necessary. */
-        WorkerEvent awaitEvent(WorkerEvent.EventCase kind) throws InterruptedException {
-            TestCluster.waitUntil(
-                    () -> hasEvent(kind), () -> "expected " + kind + ", but received " + events);
+        WorkerEvent awaitEvent(WorkerEvent.EventCase kind) throws Exception {
+            waitUntil(() -> hasEvent(kind), () -> "expected " + kind + ", but received " + events);
             WorkerEvent event =
                     events.stream().filter(next -> next.getEventCase() == kind).findFirst().get();
             events.remove(event);

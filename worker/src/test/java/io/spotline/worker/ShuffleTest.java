@@ -4,6 +4,8 @@ import static io.spotline.protocol.message.WorkerEvent.EventCase.CORRUPT_PARTITI
 import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.PEER_UNREACHABLE;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static io.spotline.testsupport.FileFaults.flipBit;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 

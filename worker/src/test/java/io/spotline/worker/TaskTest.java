@@ -6,6 +6,8 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_USER_ERROR;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.FailureKind;
@@ -29,7 +31,7 @@ class TaskTest extends TestCluster {
         return failure;
     }
 
-    private static void awaitNoFiles(Node node, String suffix) throws InterruptedException {
+    private static void awaitNoFiles(Node node, String suffix) throws Exception {
         waitUntil(() -> node.listFiles(suffix).isEmpty(), () -> node.listFiles(suffix).toString());
     }
 

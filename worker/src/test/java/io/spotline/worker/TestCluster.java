@@ -2,8 +2,6 @@ package io.spotline.worker;
 
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_SUCCEEDED;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TRANSFER_FINISHED;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.JobLoader;
@@ -38,8 +36,6 @@ import io.spotline.worker.job.TestJob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,8 +44,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -64,7 +58,6 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class TestCluster {
     static final long JOB_ID = 7;
     static final StageKey SOURCE_STAGE = StageKey.newBuilder().setJobId(JOB_ID).build();
-    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
     @TempDir Path directory;
     Credentials credentials;
@@ -242,7 +235,7 @@ abstract class TestCluster {
         return task;
     }
 
-    static PartitionInfo awaitSuccess(Session session) throws InterruptedException {
+    static PartitionInfo awaitSuccess(Session session) throws Exception {
         return session.awaitEvent(TASK_SUCCEEDED).getTaskSucceeded().getPartition();
     }
 
@@ -302,36 +295,16 @@ abstract class TestCluster {
                 .setDigest(partition.getDigest());
     }
 
-    static TransferFinished runTransfer(Node node, Transfer.Builder transfer)
-            throws InterruptedException {
+    static TransferFinished runTransfer(Node node, Transfer.Builder transfer) throws Exception {
         node.session().sendMessage(LeaderMessage.newBuilder().addTransfers(transfer));
         return node.session().awaitEvent(TRANSFER_FINISHED).getTransferFinished();
     }
 
     TransferFinished copyPartition(PartitionInfo partition, Node source, Node target)
-            throws InterruptedException {
+            throws Exception {
         return runTransfer(
                 target,
                 createTransfer(TransferKind.TRANSFER_KIND_COPY, partition)
                         .setSource(source.getPeer()));
-    }
-
-    static void flipBit(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-            ByteBuffer value = ByteBuffer.allocate(1);
-            channel.read(value, channel.size() / 2);
-            channel.write(value.put(0, (byte) (value.get(0) ^ 1)).rewind(), channel.size() / 2);
-        }
-    }
-
-    static void waitUntil(BooleanSupplier condition, Supplier<String> description)
-            throws InterruptedException {
-        long startNanos = System.nanoTime();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
-                throw new AssertionError("timed out: " + description.get());
-            }
-            Thread.sleep(2);
-        }
     }
 }

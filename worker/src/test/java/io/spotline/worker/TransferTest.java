@@ -6,6 +6,8 @@ import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_FAIL
 import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID;
 import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.CORRUPT_PARTITION;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
@@ -34,11 +36,11 @@ class TransferTest extends TestCluster {
         partition = runSourceTask(source, 0, LINES);
     }
 
-    private TransferFinished uploadPartition() throws InterruptedException {
+    private TransferFinished uploadPartition() throws Exception {
         return runTransfer(source, createTransfer(TRANSFER_KIND_UPLOAD, partition));
     }
 
-    private TransferOutcome restorePartition(long objectId) throws InterruptedException {
+    private TransferOutcome restorePartition(long objectId) throws Exception {
         return runTransfer(
                         target,
                         createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId))

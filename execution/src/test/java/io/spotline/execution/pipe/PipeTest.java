@@ -1,5 +1,6 @@
 package io.spotline.execution.pipe;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -197,10 +198,10 @@ class PipeTest {
                 isCancelled::get);
     }
 
-    private String waitUntilOutputExists() throws InterruptedException {
-        while (!readIfPresent(directory.resolve("stdout")).endsWith("\n")) {
-            Thread.sleep(10);
-        }
+    private String waitUntilOutputExists() throws Exception {
+        waitUntil(
+                "the command has written a line",
+                () -> readIfPresent(directory.resolve("stdout")).endsWith("\n"));
         return readIfPresent(directory.resolve("stdout"));
     }
 

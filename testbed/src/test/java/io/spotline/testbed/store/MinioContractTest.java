@@ -1,10 +1,12 @@
 package io.spotline.testbed.store;
 
 import static io.spotline.testbed.store.StoreFixtures.ACCESS_KEY;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
+import io.spotline.testsupport.MinioServer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -23,7 +25,7 @@ class MinioContractTest extends ObjectStoreContract {
         }
         MinioServer server = MinioServer.startServer(directory, endpoint, ACCESS_KEY, "data");
         try (S3Client client = StoreFixtures.createSdkClient(endpoint)) {
-            StoreFixtures.waitUntil(() -> canListBucket(client));
+            waitUntil("MinIO serves the bucket", () -> canListBucket(client));
         } catch (Exception | AssertionError e) {
             server.close();
             throw e;

@@ -4,8 +4,8 @@ import static io.spotline.testbed.store.FaultRule.createRule;
 import static io.spotline.testbed.store.StoreFixtures.TIMEOUT;
 import static io.spotline.testbed.store.StoreFixtures.generateBytes;
 import static io.spotline.testbed.store.StoreFixtures.startTask;
-import static io.spotline.testbed.store.StoreFixtures.waitUntil;
 import static io.spotline.testbed.store.StoreFixtures.writeAttempts;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,7 +62,7 @@ class StoreFaultTest extends StoreServerFixture {
         store.putBytes(URI_TEXT, content);
         faults.addRule(createRule("GET", "object", Action.TRUNCATE_REPLY).withCount(5));
         assertThat(Arrays.mismatch(store.readBytes(URI_TEXT), content)).isEqualTo(-1);
-        waitUntil(() -> readRequestLog("GET_OBJECT").size() == 6);
+        waitUntil("all downloads are logged", () -> readRequestLog("GET_OBJECT").size() == 6);
         assertThat(
                         readRequestLog("GET_OBJECT").stream()
                                 .mapToLong(entry -> entry.get("bytes").getAsLong())
@@ -87,7 +87,7 @@ class StoreFaultTest extends StoreServerFixture {
         try (InputStream input = store.openObject(store.headObject(URI_TEXT), 0)) {
             assertThat(input.read()).isZero();
         }
-        waitUntil(() -> !readRequestLog("GET_OBJECT").isEmpty());
+        waitUntil("the download is logged", () -> !readRequestLog("GET_OBJECT").isEmpty());
         assertThat(readRequestLog("GET_OBJECT").getFirst().get("replied").getAsBoolean()).isFalse();
     }
 
@@ -145,7 +145,9 @@ class StoreFaultTest extends StoreServerFixture {
         try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(2), Duration.ZERO)) {
             assertThat(client.findObject(URI_TEXT)).isEmpty();
             Future<Boolean> upload = startTask(() -> client.putIfAbsent(URI_TEXT, new byte[10]));
-            waitUntil(() -> !readRequestLog("HEAD_BUCKET").isEmpty());
+            waitUntil(
+                    "a HEAD_BUCKET request is logged",
+                    () -> !readRequestLog("HEAD_BUCKET").isEmpty());
             assertThat(upload).isNotDone();
             faults.releaseAllRequests();
             assertThat(upload.get()).isTrue();
@@ -173,7 +175,7 @@ class StoreFaultTest extends StoreServerFixture {
         assertThat(failure.get()).isInstanceOf(InterruptedIOException.class);
         assertThat(store.findObject(URI_TEXT)).isEmpty();
         faults.releaseRequest(request);
-        waitUntil(() -> store.findObject(URI_TEXT).isPresent());
+        waitUntil("the object exists", () -> store.findObject(URI_TEXT).isPresent());
     }
 
     @Test

@@ -106,14 +106,4 @@ final class StoreFixtures {
         Thread.ofPlatform().daemon().start(task);
         return task;
     }
-
-    static void waitUntil(Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.call()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new AssertionError("the condition was not met within " + TIMEOUT);
-            }
-            Thread.sleep(10);
-        }
-    }
 }

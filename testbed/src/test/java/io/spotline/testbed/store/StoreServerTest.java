@@ -3,7 +3,7 @@ package io.spotline.testbed.store;
 import static io.spotline.testbed.store.StoreFixtures.ACCESS_KEY;
 import static io.spotline.testbed.store.StoreFixtures.generateBytes;
 import static io.spotline.testbed.store.StoreFixtures.runConcurrently;
-import static io.spotline.testbed.store.StoreFixtures.waitUntil;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -250,7 +250,7 @@ class StoreServerTest extends StoreServerFixture {
                                     runConcurrently(
                                             1_000,
                                             _ -> client.findObject("s3://data/object").isEmpty()));
-            waitUntil(() -> faults.listHeldRequests().size() == 1_000);
+            waitUntil("all requests are held", () -> faults.listHeldRequests().size() == 1_000);
             faults.releaseAllRequests();
             assertThat(results.get()).containsOnly(true);
         }

@@ -1,4 +1,4 @@
-package io.spotline.testbed.store;
+package io.spotline.testsupport;
 
 import io.spotline.storage.S3Config.AccessKey;
 import java.io.File;

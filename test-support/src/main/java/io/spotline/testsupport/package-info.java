@@ -1,0 +1,2 @@
+/** Fixtures that the tests of several modules share. Not part of the distribution. */
+package io.spotline.testsupport;
