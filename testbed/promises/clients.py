@@ -262,7 +262,7 @@ class Clients:
             generator.choice([10, 40, 100, 200]),
             time.time(),
         )
-        if key.startswith("client1-") and self.configuration.large_job_kind:
+        if key.startswith(self.configuration.large_job_clients):
             submission.kind = self.configuration.large_job_kind
         if submission.kind == "wide":
             submission.delay_millis = 0

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class Configuration:
     coordinator_count: int = 3
-    # Client 1 submits only jobs of this kind, unless it is empty.
     large_job_kind: str = ""
+    # The clients that submit only jobs of `large_job_kind`.
+    large_job_clients: tuple[str, ...] = ()
     disk_size: str = "1g"
     has_directory_store: bool = False
     has_nested_outputs: bool = False
@@ -23,10 +24,11 @@ CONFIGURATIONS = {
     ),
     7: Configuration(
         large_job_kind="large_objects",
+        large_job_clients=("client1", "client2"),
         disk_size="3g",
         fault_names=("multipart_step_fault", "multipart_transfer_fault") * 2,
     ),
-    8: Configuration(large_job_kind="wide"),
+    8: Configuration(large_job_kind="wide", large_job_clients=("client1",)),
     9: Configuration(has_nested_outputs=True, fault_names=("long_store_outage",)),
     10: Configuration(has_directory_store=True, has_nested_outputs=True),
 }

@@ -10,8 +10,9 @@ from promises.faults import CHECKPOINTS, PARTS, PRODUCT_OBJECTS, ClusterFaults
 from promises.history import Fault
 from promises.store_client import ALL_REQUESTS
 
-# POST is the creation or the completion of a multipart upload.
-MULTIPART_STEPS = [("POST", f"{CHECKPOINTS}|{PARTS}", 1)]
+# The POST requests for these keys create and complete multipart uploads.
+UPLOADS = f"{CHECKPOINTS}|{PARTS}"
+UPLOAD_TIMEOUT_SECONDS = 12
 
 
 class ExtendedFaults(ClusterFaults):
@@ -45,12 +46,12 @@ class ExtendedFaults(ClusterFaults):
 
     def inject_multipart_step_fault(self) -> None:
         names = ["worker_kill", "worker_kill", "worker_pause", "coordinator_kill"]
-        with self.hold_request(MULTIPART_STEPS):
+        with self.hold_request([("POST", UPLOADS, 1)], UPLOAD_TIMEOUT_SECONDS):
             self.apply_fault(self.generator.choice(names))
 
     def inject_multipart_transfer_fault(self) -> None:
         """Apply a fault just after a step of a multipart upload, usually its creation."""
-        with self.hold_request([(*MULTIPART_STEPS[0][:2], 0)]):
+        with self.hold_request([("POST", UPLOADS, 0)], UPLOAD_TIMEOUT_SECONDS):
             key = self.store.list_held_requests()[0]["key"]
         if self.generator.random() < 0.6:
             names = ["worker_kill", "store_kill", "partition_corruption", "full_disk"]

@@ -89,7 +89,7 @@ class ProcessFaults:
     def sleep_randomly(self, min_seconds: float, max_seconds: float) -> None:
         time.sleep(self.generator.uniform(min_seconds, max_seconds))
 
-    def wait_for_task_progress(self) -> None:
+    def wait_for_task_progress(self, max_bytes: int = 4000, timeout: float = 8) -> None:
         """Keep most faults from hitting a cluster that is idle after the previous fault."""
 
         def count_bytes() -> int:
@@ -98,8 +98,8 @@ class ProcessFaults:
             )
 
         # A line of a task log has about 50 bytes.
-        target_count = count_bytes() + self.generator.randint(1, 4000)
-        wait_until(lambda: count_bytes() >= target_count, 8)
+        target_count = count_bytes() + self.generator.randint(1, max_bytes)
+        wait_until(lambda: count_bytes() >= target_count, timeout)
 
     def choose_nodes(self, nodes: list[Node]) -> list[Node]:
         count = self.generator.choice([1, 1, 2, len(nodes)])
@@ -516,7 +516,9 @@ class ClusterFaults(ProcessFaults):
             self.clear_store_faults()
 
     @contextlib.contextmanager
-    def hold_request(self, steps: list[tuple[str, str, int]]) -> Iterator[None]:
+    def hold_request(
+        self, steps: list[tuple[str, str, int]], timeout: float = 4
+    ) -> Iterator[None]:
         """Enter while a request of one protocol step is held in the store."""
         method, pattern, max_skip = self.generator.choice(steps)
         action = self.generator.choice(["HOLD_BEFORE", "HOLD_AFTER"])
@@ -525,7 +527,7 @@ class ClusterFaults(ProcessFaults):
                 self.store.add_rule(
                     method, pattern, action, self.generator.randint(0, max_skip)
                 )
-                if not wait_until(self.store.list_held_requests, 4):
+                if not wait_until(self.store.list_held_requests, timeout):
                     raise ResourceBusyError
                 key = self.store.list_held_requests()[0]["key"]
                 self.recorder.record_event(

@@ -22,6 +22,8 @@ from promises.history import Recorder
 from promises.nodes import Node
 from promises.workload import SPARSE_FILE_BYTES, Workload
 
+WIDE_TASK_LOG_BYTES = 2_000_000
+
 
 def find_libfaketime() -> Path:
     for path in Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"):
@@ -125,8 +127,12 @@ def run_seed(
         return
 
     def inject_faults() -> None:
-        end_time = time.time() + fault_seconds
         reservations = Reservations()
+        if configuration.large_job_kind == "wide":
+            # Under faults the job barely advances, so they start at a random point of it.
+            faults = ClusterFaults(random.Random(seed), nodes, clients, reservations)
+            faults.wait_for_task_progress(WIDE_TASK_LOG_BYTES, 90)
+        end_time = time.time() + fault_seconds
         with ThreadPoolExecutor() as executor:
             futures = [
                 executor.submit(

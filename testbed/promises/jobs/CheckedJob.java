@@ -188,7 +188,7 @@ public final class CheckedJob implements Job {
                 .writeText("large", row -> row.key() + "\t" + row.payload());
     }
 
-    /** Three stages have one task per split. Small ones follow, so the job outlives their data. */
+    /** Three stages have one task per split. Slow ones follow, so the job outlives their data. */
     private static void defineWide(Dataset<Row> rows, TaskLog log) {
         Dataset<Row> wide = rows;
         for (String probeName : List.of("wide1", "wide2")) {
@@ -198,7 +198,8 @@ public final class CheckedJob implements Job {
                             (index, row) -> new Row(index, row.key() * 31 + index, 0, ""));
             wide = log.addProbe(indexed, probeName);
         }
-        mixKeys(mixKeys(mixKeys(wide, log, "mix1"), log, "mix2"), log, "mix3")
+        TaskLog slowLog = new TaskLog(log.tag(), 1000);
+        mixKeys(mixKeys(mixKeys(wide, log, "mix1"), slowLog, "mix2"), slowLog, "mix3")
                 .writeText("final", Row::formatLine);
     }
 
