@@ -1,6 +1,6 @@
 """The cluster, the additional job and the additional faults that a seed selects."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass(frozen=True)
@@ -10,6 +10,7 @@ class Configuration:
     # The clients that submit only jobs of `large_job_kind`.
     large_job_clients: tuple[str, ...] = ()
     disk_size: str = "1g"
+    worker_disk_budget: str = "400m"
     has_directory_store: bool = False
     has_nested_outputs: bool = False
     # Faults of `ExtendedFaults`. A repeated name is chosen more often.
@@ -35,4 +36,8 @@ CONFIGURATIONS = {
 
 
 def get_configuration(seed: int) -> Configuration:
-    return CONFIGURATIONS.get(seed // 1000, Configuration())
+    configuration = CONFIGURATIONS.get(seed // 1000, Configuration())
+    if configuration.large_job_kind == "wide" and seed % 2 == 0:
+        # Without evictions, one checkpoint makes over 25,000 copies obsolete.
+        return replace(configuration, disk_size="3g", worker_disk_budget="2g")
+    return configuration

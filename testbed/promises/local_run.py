@@ -108,6 +108,7 @@ def run_seed(
     if not uses_loopback:
         network.connect_nodes(nodes)
     for node in nodes:
+        node.disk_budget = configuration.worker_disk_budget
         if "clock_step" in fault_names and node.role != "store":
             set_clock_offset(node, 0)
             node.environment |= {

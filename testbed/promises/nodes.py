@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from promises.clients import SLOTS_PER_WORKER, Deployment
+from promises.configuration import Configuration
 from promises.history import ProcessEvent, Recorder
 from promises.workload import Workload
 
@@ -34,6 +35,7 @@ class Node:
         self.host, self.port = address.split(":")
         self.disk = disk
         self.data_directory = disk / "data"
+        self.disk_budget = Configuration.worker_disk_budget
         self.workload = workload
         self.deployment = deployment
         self.recorder = recorder
@@ -78,7 +80,7 @@ class Node:
             f"--notice={NOTICE_SECONDS}s",
             f"--memory-budget={self.generator.choice(['1m', '4m', '128m'])}",
             f"--fetch-budget={self.generator.choice(['256k', '32m'])}",
-            "--disk-budget=400m",
+            f"--disk-budget={self.disk_budget}",
         ]
 
     def start_process(self) -> None:
