@@ -99,6 +99,38 @@ ones, suggest that more remain at about that rate, and that an overloaded machin
 On nine machines, two members restarted their Raft servers 7 to 8 s after a start, while a new leader's first entries were arriving.
 Both rejoined. Self-repair may be too quick on a machine that is short of CPU time.
 
+## Five more configurations
+
+The checker had never run five coordinators, multipart uploads, wide jobs, nested output paths or a directory store, and had no check
+of job states during a store outage. Seeds from 6000 to 10999 now select them; 6001 to 6003 above had the default configuration.
+**None of 281 runs failed.** They used three builds up to `d2fcc4e`, on 22 cores at a load average of up to 125, and all but one had
+40 s of faults.
+
+| Seeds | Runs | Completed jobs | Also measured |
+| --- | --- | --- | --- |
+| Five coordinators | 59 | 418 | 39 losses of two to four disks at once; 101 store outages |
+| Multipart uploads | 60 | 685 | 534 uploads created, 198 of them for checkpoints; 82 aborts |
+| Wide jobs | 41 | 839, of which 41 wide | 223,475 rebuilt and 32,647 restored partitions |
+| Nested paths | 35 | 263 | 62 store outages |
+| Directory store | 47 | 514 | 1,151 restored partitions |
+| Those of earlier violations | 39 | 384 | 14 store outages |
+
+Each of five mutants was detected with its first seed: that of `store_outages`; temporary ones that abort no multipart upload
+(`cleanup`, seed 7001) and reserve only equal paths (`output_reservation`, 9001); and those of `cleanup` and `no_rollback` with a
+directory store (10001).
+
+- **Small files do not make a wide job.** By the planner's formula, the limit of 250,000 files gives about 1,400 tasks. A sparse file
+  of 1.6 TB, with an input format that reads nothing, gives 7,000.
+- **The first six wide runs with logging never reached the limit on deleted copies.** Their jobs ended right after the checkpoint that
+  made the copies obsolete. Two slow last stages gave 1 run in 9. In the others, workers had probably evicted most copies: a one-row partition of a shuffle
+  with 16,384 buckets takes 132 KiB. A disk budget of 2 GiB gave 6 in 8, which were all the runs without `checkpoint-all`.
+- Their faults mostly ended before the last wide stage, so they now start at a random point of the job.
+- The peak rate was 690 to 2,700 completions per second, and once 3,230, which activated the batching of copy commands. Paced
+  messages had up to 175 KB, far below the 10 MB that the leader sends without a delay.
+- With four wide runs among seven, a wide job ended up to 93 s after the last fault, of the 120 s allowed. Do not start more at once.
+- The checks had a wrong name for the request that completes a multipart upload. No earlier run had sent one.
+- The documentation gives no time for detecting a store outage. The 5 s of `store_outages` come from the leader's probe, which takes 3.5 s.
+
 ## Review of changed tests
 
 Every change to an existing test from `57a81ad` to `b21860c` was reviewed for strictness, as was `5d22cac`.
