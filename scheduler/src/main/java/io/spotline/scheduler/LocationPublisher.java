@@ -2,23 +2,30 @@ package io.spotline.scheduler;
 
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.StageKey;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells readers where partitions are. All subscribers of a stage share one table and the same
- * deltas. A delta is sent only when an advertised holder is gone or a lost partition is back, so
- * making copies causes no traffic here.
+ * deltas. A delta is sent at once when an advertised holder is gone or a lost partition is back.
+ * Second holders that the table lacks follow in batches, and further copies cause no traffic.
  */
 final class LocationPublisher {
+    /** Limits the deltas that only add second holders to 200 messages per second and stage. */
+    static final long COPY_DELAY_MICROS_PER_SUBSCRIBER = 5000;
+
     private static final class Subscription {
         final Set<WorkerState> subscribers = new LinkedHashSet<>();
         final Set<Partition> changedPartitions = new LinkedHashSet<>();
+        final List<Partition> copiedPartitions = new ArrayList<>();
+        long firstCopyMicros;
         @Nullable LocationUpdate table;
     }
 
@@ -45,14 +52,22 @@ final class LocationPublisher {
     /** Call after the holders of {@code partition} have changed. */
     void updateHolders(Partition partition) {
         Subscription subscription = subscriptionsByStage.get(partition.stage);
+        if (subscription == null) {
+            return;
+        }
         boolean isCurrent =
                 partition.primaryHolder != null
                         && partition.holders.contains(partition.primaryHolder)
                         && (partition.alternateHolder == null
                                 || partition.holders.contains(partition.alternateHolder));
-        if (subscription != null && !isCurrent) {
+        if (!isCurrent) {
             subscription.changedPartitions.add(partition);
             subscription.table = null;
+        } else if (partition.alternateHolder == null && partition.holders.size() == 2) {
+            if (subscription.copiedPartitions.isEmpty()) {
+                subscription.firstCopyMicros = outbox.getNowMicros();
+            }
+            subscription.copiedPartitions.add(partition);
         }
     }
 
@@ -69,6 +84,7 @@ final class LocationPublisher {
     void publishDeltas() {
         subscriptionsByStage.forEach(
                 (stage, subscription) -> {
+                    addDueCopies(subscription);
                     if (!subscription.changedPartitions.isEmpty()) {
                         LocationUpdate delta =
                                 createUpdate(stage, subscription.changedPartitions, false);
@@ -77,6 +93,16 @@ final class LocationPublisher {
                                 worker -> outbox.getMessage(worker).addLocations(delta));
                     }
                 });
+    }
+
+    private void addDueCopies(Subscription subscription) {
+        long delayMicros = COPY_DELAY_MICROS_PER_SUBSCRIBER * subscription.subscribers.size();
+        if (!subscription.copiedPartitions.isEmpty()
+                && outbox.getNowMicros() >= subscription.firstCopyMicros + delayMicros) {
+            subscription.changedPartitions.addAll(subscription.copiedPartitions);
+            subscription.copiedPartitions.clear();
+            subscription.table = null;
+        }
     }
 
     /** Must be the last step of a pass, because workers apply releases after tables. */

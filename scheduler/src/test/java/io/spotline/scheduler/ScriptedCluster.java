@@ -6,6 +6,7 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
@@ -46,6 +47,7 @@ final class ScriptedCluster {
     final List<MetadataRecord> records = new ArrayList<>();
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
     final List<PartitionKey> deletedKeys = new ArrayList<>();
+    final List<LocationUpdate> locationUpdates = new ArrayList<>();
     boolean commitsRecords = true;
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
@@ -195,6 +197,7 @@ final class ScriptedCluster {
                             lease ->
                                     message.getCancelledAttemptIdsList()
                                             .contains(lease.task().getAttemptId()));
+                    locationUpdates.addAll(message.getLocationsList());
                     deletedKeys.addAll(message.getDeletedPartitionsList());
                     message.getTasksList().forEach(task -> leases.add(new Lease(workerId, task)));
                     transfersByWorkerId

@@ -86,7 +86,10 @@ public final class Worker implements AutoCloseable {
                         config.credentials(), serverThreadCount, partitions, jars, relay, copyCpu);
         PeerClient.Settings peerSettings =
                 new PeerClient.Settings(
-                        config.credentials(), config.peerTimeout(), config.isLoopbackTlsEnabled());
+                        config.credentials(),
+                        config.peerTimeout(),
+                        config.slowPeerTimeout(),
+                        config.isLoopbackTlsEnabled());
         PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
         FetchContext fetchContext =
                 new FetchContext(workerId, loop, directory, partitions, peers, relay, memory);

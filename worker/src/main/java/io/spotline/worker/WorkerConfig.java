@@ -28,6 +28,7 @@ public record WorkerConfig(
         Duration heartbeatInterval,
         Duration leaderTimeout,
         Duration peerTimeout,
+        Duration slowPeerTimeout,
         boolean isLoopbackTlsEnabled,
         Compression compression,
         double copyCpuSecondsPerByte,
@@ -44,6 +45,7 @@ public record WorkerConfig(
         requireAtLeast("diskBudgetBytes", diskBudgetBytes, 0);
         requireAtLeast("noticeDuration in milliseconds", noticeDuration.toMillis(), 0);
         requireAtLeast("peerTimeout in milliseconds", peerTimeout.toMillis(), 1);
+        requireAtLeast("slowPeerTimeout in milliseconds", slowPeerTimeout.toMillis(), 1);
         if (advertisedHost.equals("0.0.0.0") || advertisedHost.equals("::")) {
             throw new IllegalArgumentException(
                     "advertisedHost=%s is a wildcard; set it to an address that peers can reach"
@@ -81,6 +83,7 @@ public record WorkerConfig(
         private Duration heartbeatInterval = Duration.ofMillis(200);
         private Duration leaderTimeout = Duration.ofSeconds(3);
         private Duration peerTimeout = Duration.ofSeconds(3);
+        private Duration slowPeerTimeout = Duration.ofMillis(200);
         private boolean isLoopbackTlsEnabled;
         private @Nullable Compression compression;
         private double copyCpuSecondsPerByte;
@@ -171,6 +174,12 @@ public record WorkerConfig(
             return this;
         }
 
+        /** Sets the shortest wait for a response before a fetch asks another holder instead. */
+        public Builder setSlowPeerTimeout(Duration slowPeerTimeout) {
+            this.slowPeerTimeout = slowPeerTimeout;
+            return this;
+        }
+
         /**
          * Also encrypts fetches from peers on a loopback address, which otherwise authenticate and
          * then use plaintext. Off because loopback traffic stays in the kernel and TLS costs CPU
@@ -243,6 +252,7 @@ public record WorkerConfig(
                     heartbeatInterval,
                     leaderTimeout,
                     peerTimeout,
+                    slowPeerTimeout,
                     isLoopbackTlsEnabled,
                     compression == null ? chooseCompression() : compression,
                     copyCpuSecondsPerByte,

@@ -146,7 +146,8 @@ abstract class TestCluster {
                 .setSlotCount(1)
                 .setMemoryBudgetBytes(64 << 20)
                 .setLeaderTimeout(Duration.ofSeconds(60))
-                .setPeerTimeout(Duration.ofSeconds(60));
+                .setPeerTimeout(Duration.ofSeconds(60))
+                .setSlowPeerTimeout(Duration.ofHours(1));
     }
 
     Worker startWorker(WorkerConfig config) throws IOException {

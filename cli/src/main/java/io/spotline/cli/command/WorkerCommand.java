@@ -101,6 +101,13 @@ final class WorkerCommand implements Callable<Integer> {
     private @Nullable Duration peerTimeout;
 
     @Option(
+            names = "--slow-peer-timeout",
+            paramLabel = "DURATION",
+            description =
+                    "The shortest wait for a slow peer before a copy is read instead. Default: 200ms.")
+    private @Nullable Duration slowPeerTimeout;
+
+    @Option(
             names = "--cloud",
             paramLabel = "aws|gcp|azure",
             description = "Polls that cloud's metadata service for revocation notices.")
@@ -152,6 +159,7 @@ final class WorkerCommand implements Callable<Integer> {
         Optional.ofNullable(noticeDuration).ifPresent(builder::setNoticeDuration);
         Optional.ofNullable(leaderTimeout).ifPresent(builder::setLeaderTimeout);
         Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
+        Optional.ofNullable(slowPeerTimeout).ifPresent(builder::setSlowPeerTimeout);
         Optional.ofNullable(compression).ifPresent(builder::setCompression);
         return builder.setCloudProvider(cloudProvider)
                 .setLaunchDuration(

@@ -12,6 +12,9 @@ interface FetchProgress {
     /** Takes back a slice that was not delivered. The next {@link #continueFetch} assigns it. */
     void unassignSlice(InputSlice slice);
 
+    /** Returns whether {@code slice}, whose holder is marked as slow, should be read elsewhere. */
+    boolean hasBetterHolder(InputSlice slice);
+
     void failFetch(IOException cause);
 
     /** Sends the requests that are due, and detects completion. Call it after every event. */

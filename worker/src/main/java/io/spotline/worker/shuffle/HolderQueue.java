@@ -29,6 +29,9 @@ final class HolderQueue implements ResponseHandler {
     private final boolean isRelay;
     private final Deque<InputSlice> queuedSlices = new ArrayDeque<>();
 
+    /** Whether the slices went to other holders, so that the pending response is ignored. */
+    private boolean isAbandoned;
+
     HolderQueue(
             FetchContext context,
             FetchProgress progress,
@@ -99,7 +102,7 @@ final class HolderQueue implements ResponseHandler {
 
     @Override
     public void handleResponse(ReadResponse response, ByteBuf payload) {
-        if (progress.isFinished()) {
+        if (isAbandoned || progress.isFinished()) {
             return;
         }
         Iterator<Peer> relays = response.getRelaysList().iterator();
@@ -160,9 +163,32 @@ final class HolderQueue implements ResponseHandler {
 
     @Override
     public void handleFailure() {
+        if (isAbandoned) {
+            return;
+        }
         queuedSlices.forEach(this::failSlice);
         queuedSlices.clear();
         scheduler.finishRequest(this);
         progress.continueFetch();
+    }
+
+    /**
+     * Abandons the pending request if every slice has a better holder. Otherwise the fetch needs
+     * this holder anyway, and only later fetches avoid it.
+     */
+    void handleSlowResponse() {
+        context.peers().markPeerSlow(holder);
+        if (queuedSlices.stream().allMatch(progress::hasBetterHolder)) {
+            LOG.debug(
+                    "Peer {} is slow; reading {} slices from other holders",
+                    Identifiers.formatId(holder.getWorkerId()),
+                    queuedSlices.size());
+            isAbandoned = true;
+            for (InputSlice slice; (slice = queuedSlices.poll()) != null; ) {
+                slice.hasLeftSlowHolder = true;
+                progress.unassignSlice(slice);
+            }
+            scheduler.finishRequest(this);
+        }
     }
 }

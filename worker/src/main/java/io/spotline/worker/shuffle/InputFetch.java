@@ -136,6 +136,11 @@ public final class InputFetch {
         }
 
         @Override
+        public boolean hasBetterHolder(InputSlice slice) {
+            return assigner.hasBetterHolder(slice);
+        }
+
+        @Override
         public void failFetch(IOException cause) {
             finishFetch(cause);
         }

@@ -18,6 +18,7 @@ final class InputSlice {
     long fileId;
     long receivedBytes;
     boolean wasRedirected;
+    boolean hasLeftSlowHolder;
     int relayPollCount;
     private BroadcastRelay.@Nullable Offer offer;
 
@@ -47,6 +48,10 @@ final class InputSlice {
                 .setEndBucket(range.getEndBucket())
                 .setResumeFileId(fileId)
                 .setResumeOffset(receivedBytes);
+    }
+
+    boolean isMostlyReceived() {
+        return extent != null && 2 * receivedBytes > extent.length();
     }
 
     void addFailedWorker(long workerId) {

@@ -54,7 +54,10 @@ public final class PeerClient {
 
     /** The parts of the worker's configuration that apply to connections. */
     public record Settings(
-            Credentials credentials, Duration peerTimeout, boolean isLoopbackTlsEnabled) {}
+            Credentials credentials,
+            Duration peerTimeout,
+            Duration slowPeerTimeout,
+            boolean isLoopbackTlsEnabled) {}
 
     /** The only event loop of {@code transport} must be that of {@code loop}. */
     public PeerClient(WorkerLoop loop, EventSink events, Transport transport, Settings settings) {
@@ -88,8 +91,25 @@ public final class PeerClient {
         return lostWorkerIds.contains(peer.getWorkerId());
     }
 
-    /** Returns whether requests to {@code peer} failed recently. */
+    Duration getSlowPeerTimeout() {
+        return settings.slowPeerTimeout();
+    }
+
+    /** Makes {@code peer} suspect until it has answered all pending requests. */
+    void markPeerSlow(Peer peer) {
+        PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
+        if (connection != null) {
+            connection.markSlow();
+        }
+    }
+
     boolean isPeerSuspect(Peer peer) {
+        PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
+        return (connection != null && connection.isSlow()) || hasPeerFailed(peer);
+    }
+
+    /** Returns whether requests to {@code peer} failed recently. */
+    boolean hasPeerFailed(Peer peer) {
         return wasReportedWithin(peer, SUSPICION_DURATION);
     }
 

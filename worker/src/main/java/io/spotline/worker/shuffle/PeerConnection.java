@@ -31,6 +31,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private boolean isAuthenticated;
     private boolean isClosed;
     private boolean isFlushQueued;
+    private boolean isSlow;
     private int silentTickCount;
 
     private record Call(ReadRequest request, ResponseHandler handler) {}
@@ -68,6 +69,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     boolean hasPendingCalls() {
         return !calls.isEmpty();
+    }
+
+    void markSlow() {
+        isSlow = hasPendingCalls();
+    }
+
+    /** Returns whether calls have been pending ever since {@link #markSlow}. */
+    boolean isSlow() {
+        return isSlow;
     }
 
     boolean isClosed() {
@@ -128,6 +138,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                     ReadResponse.parseFrom(ByteBufUtil.getBytes(frame.readSlice(trailerBytes)));
             validateResponse(calls.element().request(), response, payload.readableBytes());
             ResponseHandler handler = calls.remove().handler();
+            isSlow &= hasPendingCalls();
             loop.runGuarded(() -> handler.handleResponse(response, payload));
         } finally {
             frame.release();

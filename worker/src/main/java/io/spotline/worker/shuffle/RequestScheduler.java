@@ -9,10 +9,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Decides when one fetch sends a request to each holder or relay, within a limit on the requests in
- * flight. Confined to the worker loop.
+ * flight, and when it stops waiting for a slow holder. Confined to the worker loop.
  */
 final class RequestScheduler {
     static final int MAX_REQUESTS_IN_FLIGHT = 64;
@@ -41,6 +42,8 @@ final class RequestScheduler {
     /** Idle queues whose slices other readers may be waiting for. They ignore the request limit. */
     private final Deque<HolderQueue> offeredQueues = new ArrayDeque<>();
 
+    private final SlowHolderDetector slowHolders = new SlowHolderDetector();
+    private boolean isTickScheduled;
     private int requestLimit;
     private int requestsInFlight;
     private int scheduledPollCount;
@@ -114,6 +117,36 @@ final class RequestScheduler {
     private void sendRequest(HolderQueue queue) {
         requestsInFlight++;
         queue.sendRequest(isBroadcast);
+        // A broadcast reader that changed holders would be in two relay trees, and could wait for
+        // a relay that waits for it.
+        if (!isBroadcast) {
+            slowHolders.startRequest(queue.getWorkerId());
+            scheduleTick();
+        }
+    }
+
+    private void scheduleTick() {
+        if (!isTickScheduled && slowHolders.hasPendingRequests()) {
+            isTickScheduled = true;
+            context.loop()
+                    .scheduleAction(
+                            SlowHolderDetector.getTickInterval(
+                                    context.peers().getSlowPeerTimeout()),
+                            this::replaceSlowHolders);
+        }
+    }
+
+    private void replaceSlowHolders() {
+        isTickScheduled = false;
+        if (progress.isFinished()) {
+            return;
+        }
+        slowHolders.countTick();
+        for (long workerId : slowHolders.findSlowWorkerIds()) {
+            Objects.requireNonNull(queuesByWorkerId.get(workerId)).handleSlowResponse();
+        }
+        scheduleTick();
+        progress.continueFetch();
     }
 
     /** Adapts the request limit to the length of a slice that a peer is delivering. */
@@ -126,6 +159,7 @@ final class RequestScheduler {
     /** Counts the end of the request of {@code queue}, which is dropped if it is empty. */
     void finishRequest(HolderQueue queue) {
         requestsInFlight--;
+        slowHolders.finishRequest(queue.getWorkerId());
         if (queue.getSliceCount() == 0) {
             (queue.isRelay() ? relayQueuesByWorkerId : queuesByWorkerId)
                     .remove(queue.getWorkerId());

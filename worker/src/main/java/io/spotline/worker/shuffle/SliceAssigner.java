@@ -59,7 +59,7 @@ final class SliceAssigner {
                 waitingSlices.add(slice);
                 continue;
             }
-            if (!slice.hasFailedOnWorker(context.workerId()) && isLocal(slice)) {
+            if (isLocal(slice)) {
                 slice.withdrawOffer();
                 localSlices.add(slice);
                 continue;
@@ -80,8 +80,20 @@ final class SliceAssigner {
         }
     }
 
+    /** A slice leaves a slow holder only once, so two slow holders cannot prevent progress. */
+    boolean hasBetterHolder(InputSlice slice) {
+        if (slice.hasLeftSlowHolder || slice.isMostlyReceived()) {
+            return false;
+        }
+        Peer holder = selectHolder(slice);
+        return (holder != null && !context.peers().isPeerSuspect(holder)) || isLocal(slice);
+    }
+
     // If the table is wrong about this worker, the failed read reports that to the leader.
     private boolean isLocal(InputSlice slice) {
+        if (slice.hasFailedOnWorker(context.workerId())) {
+            return false;
+        }
         Peer primary = table.getPrimaryHolder(slice.partitionIndex);
         return (primary != null && primary.getWorkerId() == context.workerId())
                 || context.partitions().findPartition(slice.getId(), slice.getDigest()) != null;
@@ -98,7 +110,7 @@ final class SliceAssigner {
             return primary;
         }
         if (context.peers().isPeerSuspect(primary)) {
-            return alternate;
+            return context.peers().hasPeerFailed(alternate) ? primary : alternate;
         }
         // After losses, a few workers are the primary holders of most partitions.
         return !context.peers().isPeerSuspect(alternate)

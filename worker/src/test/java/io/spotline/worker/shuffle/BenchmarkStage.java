@@ -65,7 +65,8 @@ final class BenchmarkStage implements AutoCloseable {
         table = new LocationTable(StageKey.getDefaultInstance());
         table.applyUpdate(update.build());
         PeerClient.Settings settings =
-                new PeerClient.Settings(credentials, Duration.ofMinutes(1), usesTls);
+                new PeerClient.Settings(
+                        credentials, Duration.ofMinutes(1), Duration.ofMinutes(1), usesTls);
         context =
                 new FetchContext(
                         1,
