@@ -57,6 +57,10 @@ the job's time: `adaptive` leaves many short stages without a copy, and a paused
 The announcements alone, simulated at full size over 8 seeds, moved the worst overhead from 1.084 to 1.085 on `steady` and from 1.154 to
 1.123 on `crash`. The second difference is within the spread between seeds.
 
+With the change, one load test on 8 cores with tasks of 50 ms gave 13,884 completions per second, a p99 of 45 ms and a failover of 2.8 s.
+The comparison with Spark on 24 × 1 gave 22.9 to 30.4 s against 103.3 to 113.2 s. At 8b6cfaa it had given 24.5, 21.6
+and 20.2 s against 92.5, 73.6 and 95.2 s: both engines were about a fifth slower this time.
+
 ## Tried and dropped
 
 | Option | Result |
