@@ -1,5 +1,6 @@
 package io.spotline.coordinator.replication;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -49,9 +50,7 @@ class RaftShutdownTest {
         // The lock is fair, so the closing thread gets it before the eviction thread.
         try (var _ = log.writeLock()) {
             Thread.ofPlatform().daemon().start(closing);
-            while (!isLogMethodRunning("close")) {
-                Thread.sleep(10);
-            }
+            waitUntil("the log is closing", () -> isLogMethodRunning("close"));
             // Each new term closes a segment.
             for (int index = 0;
                     evictionThread.isAlive() && !isLogMethodRunning("checkAndEvictCache");
