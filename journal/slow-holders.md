@@ -50,7 +50,8 @@ builds then ran at the same time, with 12 workers and 5M pairs on 16 cores each,
 | pauses | 4 | 0.922 ± 0.015 | 0.89 to 0.95 | 89 to 126 |
 | `crash`, S = 480 | 10 | 1.011 ± 0.016 | 0.93 to 1.09 | 6 to 63 |
 
-It is kept for the pauses, because a machine that vanishes without closing its connections looks the same. The hope that it would also
+The limit for keeping it, set before the reverse series, was a mean loss of 5%. That series alone meets it (5% faster), and both
+series together do not. It is kept for the pauses, because a machine that vanishes without closing its connections looks the same. The hope that it would also
 help `crash`, whose killed processes close theirs, was wrong at these sizes, and a loss at 24 workers is not excluded. Pauses still double
 the job's time: `adaptive` leaves many short stages without a copy, and a paused worker's newest partitions have none yet.
 
