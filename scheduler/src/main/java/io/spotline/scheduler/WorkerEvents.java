@@ -135,14 +135,14 @@ final class WorkerEvents {
             case FAILURE_KIND_FATAL ->
                     progress.failJob(
                             job, failure.setAttemptCount(partition.userErrorCount + 1).build());
-            case FAILURE_KIND_USER_ERROR -> {
+            case FAILURE_KIND_TASK -> {
                 // A revocation also signals the commands that a task has started.
                 if (!worker.isDraining && ++partition.userErrorCount >= MAX_USER_ERROR_COUNT) {
                     progress.failJob(
                             job, failure.setAttemptCount(partition.userErrorCount).build());
                 }
             }
-            case FAILURE_KIND_TRANSIENT, FAILURE_KIND_CANCELLED, UNRECOGNIZED -> {
+            case FAILURE_KIND_WORKER, FAILURE_KIND_CANCELLED, UNRECOGNIZED -> {
                 worker.lastFailure = failure.getMessage();
                 fleet.startBackoff(worker, outbox.getNowMicros());
             }

@@ -1,6 +1,6 @@
 package io.spotline.worker;
 
-import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +20,7 @@ class DiskFaultTest extends TestCluster {
     private static void awaitBudgetFailure(Node node, TaskSpec task) throws Exception {
         TaskFailed failure = node.session().awaitEvent(TASK_FAILED).getTaskFailed();
         assertThat(failure.getAttemptId()).isEqualTo(task.getAttemptId());
-        assertThat(failure.getKind()).isEqualTo(FAILURE_KIND_TRANSIENT);
+        assertThat(failure.getKind()).isEqualTo(FAILURE_KIND_WORKER);
         assertThat(failure.getFailure().getMessage())
                 .contains("temporaryBytes", "diskBudgetBytes=" + BUDGET_BYTES);
     }

@@ -2,8 +2,8 @@ package io.spotline.worker;
 
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_CANCELLED;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_FATAL;
-import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
-import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_USER_ERROR;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
 import static io.spotline.testsupport.Conditions.waitUntil;
@@ -97,7 +97,7 @@ class TaskTest extends TestCluster {
     void survivesUserError(String command, String expectedMessage) throws Exception {
         Node node = startNode();
         leaseTask(node, createSourceTask(0, List.of(command)));
-        assertThat(awaitFailure(node, FAILURE_KIND_USER_ERROR).getFailure().getMessage())
+        assertThat(awaitFailure(node, FAILURE_KIND_TASK).getFailure().getMessage())
                 .contains(expectedMessage);
         assertThat(runSourceTask(node, 0, LINES).getRecordCount()).isEqualTo(LINES.size());
     }
@@ -146,7 +146,7 @@ class TaskTest extends TestCluster {
         Node node = startNode(config -> config.setDiskBudgetBytes(storedBytes * 3 / 2));
         PartitionInfo first = runSourceTask(node, 0, LINES);
         leaseTask(node, createSourceTask(1, LINES));
-        assertThat(awaitFailure(node, FAILURE_KIND_TRANSIENT).getFailure().getMessage())
+        assertThat(awaitFailure(node, FAILURE_KIND_WORKER).getFailure().getMessage())
                 .contains("diskBudgetBytes");
 
         node.session().sendMessage(LeaderMessage.newBuilder().addDeletedPartitions(first.getKey()));

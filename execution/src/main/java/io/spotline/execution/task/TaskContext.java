@@ -147,7 +147,7 @@ public final class TaskContext {
     /** Records a failure of this worker's storage or of the object store. */
     public TaskAbortException recordIoFailure(IOException cause) {
         return recordFailure(
-                FailureKind.FAILURE_KIND_TRANSIENT,
+                FailureKind.FAILURE_KIND_WORKER,
                 Failure.newBuilder().setMessage(cause.toString()).setInput(describeInput()),
                 cause);
     }
@@ -168,7 +168,7 @@ public final class TaskContext {
                         || cause instanceof UnsupportedDataException;
         String input = describeInput() + (record == null ? "" : ", " + describeRecord(record));
         return recordFailure(
-                isFatal ? FailureKind.FAILURE_KIND_FATAL : FailureKind.FAILURE_KIND_USER_ERROR,
+                isFatal ? FailureKind.FAILURE_KIND_FATAL : FailureKind.FAILURE_KIND_TASK,
                 Failure.newBuilder()
                         .setMessage(isFatal ? String.valueOf(cause.getMessage()) : cause.toString())
                         .setOperatorName(operatorName)

@@ -2,8 +2,8 @@ package io.spotline.execution.operator;
 
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_CANCELLED;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_FATAL;
-import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TRANSIENT;
-import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_USER_ERROR;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -85,7 +85,7 @@ class TaskFailuresTest {
                                         .named("parse")
                                         .writeTsv("numbers"));
 
-        assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_USER_ERROR);
+        assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_TASK);
         assertThat(exception.getFailure().getOperatorName()).isEqualTo("parse");
         assertThat(exception.getFailure().getInput()).endsWith("numbers.txt, record seven");
         assertThat(exception.getFailure().getStackTrace()).contains("Long.parseLong");
@@ -129,7 +129,7 @@ class TaskFailuresTest {
                                         .named("merge")
                                         .writeTsv("merged"));
 
-        assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_USER_ERROR);
+        assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_TASK);
         assertThat(exception.getFailure().getOperatorName()).isEqualTo("merge");
     }
 
@@ -215,7 +215,7 @@ class TaskFailuresTest {
 
             TaskFailedException exception = runFailingTask(job, task, environment);
 
-            assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_TRANSIENT);
+            assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_WORKER);
             assertThat(exception.getCause())
                     .isInstanceOfSatisfying(
                             CorruptInputException.class,
@@ -241,7 +241,7 @@ class TaskFailuresTest {
                             task,
                             new Environment(directory.resolve(outputName), List.of(), () -> false));
 
-            assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_TRANSIENT);
+            assertThat(exception.getKind()).isEqualTo(FAILURE_KIND_WORKER);
             assertThat(exception).hasCauseInstanceOf(IOException.class);
         }
     }

@@ -142,7 +142,7 @@ class PipeTest {
                                         Command.create("sh", "-c", script)));
 
         assertThat(failure).hasMessageContaining(expectedMessage.replace('/', '\n'));
-        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_USER_ERROR);
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_TASK);
         assertThat(failure.getFailure().getOperatorName()).startsWith("pipe at PipeTest.java");
     }
 

@@ -25,7 +25,7 @@ final class SimulatedPartition {
     /** The next {@code remainingFailureCount} attempts fail with {@code failureKind}. */
     int remainingFailureCount;
 
-    FailureKind failureKind = FailureKind.FAILURE_KIND_TRANSIENT;
+    FailureKind failureKind = FailureKind.FAILURE_KIND_WORKER;
 
     SimulatedPartition(
             SimulatedStage stage, int partitionIndex, double taskSeconds, double sizeShare) {

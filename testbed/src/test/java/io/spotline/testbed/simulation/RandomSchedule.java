@@ -219,12 +219,12 @@ final class RandomSchedule {
                 worker.tasks.slowdownFactor = 20;
                 cluster.clock.scheduleAfter(durationSeconds, () -> worker.tasks.slowdownFactor = 1);
             }
-            case TRANSIENT_ERROR -> failAttempts(partition, FailureKind.FAILURE_KIND_TRANSIENT, 8);
-            case FLAKY_TASK -> failAttempts(partition, FailureKind.FAILURE_KIND_USER_ERROR, 1);
+            case TRANSIENT_ERROR -> failAttempts(partition, FailureKind.FAILURE_KIND_WORKER, 8);
+            case FLAKY_TASK -> failAttempts(partition, FailureKind.FAILURE_KIND_TASK, 1);
             case PERMANENT_ERROR -> {
                 FailureKind kind =
                         random.nextBoolean()
-                                ? FailureKind.FAILURE_KIND_USER_ERROR
+                                ? FailureKind.FAILURE_KIND_TASK
                                 : FailureKind.FAILURE_KIND_FATAL;
                 failAttempts(partition, kind, Integer.MAX_VALUE);
                 job.hasFailureCause = true;

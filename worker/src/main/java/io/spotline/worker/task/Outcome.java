@@ -26,8 +26,7 @@ sealed interface Outcome<T> {
         } catch (RuntimeException | Error e) {
             // The step's memory is garbage by now, so the worker survives an OutOfMemoryError.
             return new Failed<>(
-                    TaskFailures.createFailure(
-                            FailureKind.FAILURE_KIND_USER_ERROR, e.toString(), e));
+                    TaskFailures.createFailure(FailureKind.FAILURE_KIND_TASK, e.toString(), e));
         }
     }
 }

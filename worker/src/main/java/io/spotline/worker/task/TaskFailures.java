@@ -51,11 +51,11 @@ final class TaskFailures {
                 switch (cause) {
                     case ObjectChangedException _, ObjectNotFoundException _ ->
                             FailureKind.FAILURE_KIND_FATAL;
-                    case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_TRANSIENT;
+                    case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_WORKER;
                     // A refusal, such as denied access, can be particular to this worker or
                     // permanent. Only this kind gets a bounded number of retries.
-                    case StorageException _ -> FailureKind.FAILURE_KIND_USER_ERROR;
-                    default -> FailureKind.FAILURE_KIND_TRANSIENT;
+                    case StorageException _ -> FailureKind.FAILURE_KIND_TASK;
+                    default -> FailureKind.FAILURE_KIND_WORKER;
                 };
         String message =
                 cause instanceof StorageException
