@@ -1,0 +1,183 @@
+package io.spotline.system;
+
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.spotline.cli.cluster.FreePorts;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputReader;
+import io.spotline.storage.S3Config;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens everything that release 0.1.0 stores, and finishes its stopped jobs with its output bytes.
+ * If a change fails this test, the change is wrong: never regenerate the fixtures with a later
+ * build. {@code src/test/resources/release-0.1.0/GenerateFixtures.java} describes them.
+ */
+class FrozenReleaseIT {
+    /** Each job stopped when this stage had its digests, and all earlier ones had a checkpoint. */
+    private static final Map<String, Integer> STOPPED_STAGE_INDEXES =
+            Map.of("stopped-early", 2, "stopped-late", 10);
+
+    private Path directory;
+    private Map<String, String> expectedParts;
+
+    @BeforeEach
+    void extractFixtures(@TempDir Path temporaryDirectory) throws IOException {
+        directory = temporaryDirectory;
+        FrozenCluster.extractFixtures(directory);
+        expectedParts = TestFiles.readParts(directory.resolve("output"));
+        assertThat(expectedParts).hasSize(6);
+    }
+
+    @Test
+    void finishesJobsFromRaftStorageAndCheckpoints() throws Exception {
+        try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.startCoordinator();
+            cluster.startWorkers();
+
+            checkEndedJobs(cluster);
+            for (var stopped : STOPPED_STAGE_INDEXES.entrySet()) {
+                JobReport report = awaitFrozenOutput(cluster, stopped.getKey());
+                List<StageReport> stages = report.getStagesList();
+                assertThat(report.getRestoredPartitionCount()).isPositive();
+                assertThat(report.getCorruptPartitionCount()).isZero();
+                assertThat(stages.subList(0, stopped.getValue()))
+                        .allMatch(stage -> stage.getRebuiltTaskCount() == 0);
+                checkRebuilt(stages.get(stopped.getValue()));
+            }
+            // Self-repair would replace unreadable Raft storage, under a new group epoch.
+            assertThat(cluster.getStoreDirectory("groups/1")).doesNotExist();
+        }
+    }
+
+    @Test
+    void rebuildsEveryRecordedStageFromDecisionLogAndInput() throws Exception {
+        try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            LocalFiles.deleteTree(cluster.getStoreDirectory("checkpoints"));
+            cluster.replaceInputEtags();
+            cluster.recoverGroup();
+            cluster.startCoordinator();
+            cluster.startWorkers();
+
+            checkEndedJobs(cluster);
+            for (var stopped : STOPPED_STAGE_INDEXES.entrySet()) {
+                awaitFrozenOutput(cluster, stopped.getKey())
+                        .getStagesList()
+                        .subList(0, stopped.getValue() + 1)
+                        .forEach(FrozenReleaseIT::checkRebuilt);
+            }
+        }
+    }
+
+    @Test
+    void readsOutputInDirectory() throws Exception {
+        Path download = directory.resolve("download");
+        try (ObjectStore store = ObjectStores.createStore(S3Config.createDefault())) {
+            new OutputReader(store)
+                    .downloadOutput(
+                            StorageUris.formatFileUri(directory.resolve("output")), download);
+        }
+        assertThat(TestFiles.readParts(download)).isEqualTo(expectedParts);
+    }
+
+    @Test
+    void continuesHistoryFile() throws Exception {
+        new Launcher(directory)
+                .checkCommand(
+                        "simulate",
+                        "--trace=none",
+                        "--workers=20",
+                        "--data-scale=0.001",
+                        "--history=history.json",
+                        "--save-history=next-history.json");
+
+        // A night without a trace has no revocations of its own.
+        assertThat(countRevocations("next-history.json")).isPositive();
+    }
+
+    @Test
+    void restartsLocalClusterWithItsAddressesAndKey() throws Exception {
+        Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
+        JsonObject descriptor = readJson("cluster.json");
+        descriptor.addProperty(
+                "credentialsDirectory", clusterDirectory.resolve("credentials").toString());
+        int port = FreePorts.findPorts(1 + 3 * CoordinatorAddress.PORT_COUNT);
+        descriptor.getAsJsonObject("localStore").addProperty("port", port++);
+        for (JsonElement address : descriptor.getAsJsonArray("coordinatorAddresses")) {
+            address.getAsJsonObject().addProperty("port", port);
+            port += CoordinatorAddress.PORT_COUNT;
+        }
+        Files.writeString(clusterDirectory.resolve("cluster.json"), descriptor.toString());
+
+        Launcher launcher = new Launcher(directory);
+        try {
+            launcher.checkCommand("cluster", "up", "--workers=1", "--worker-memory=512m");
+            JsonObject restarted = readJson("cluster/cluster.json");
+            for (String name : List.of("coordinatorAddresses", "localStore", "storeUri")) {
+                assertThat(restarted.get(name)).isEqualTo(descriptor.get(name));
+            }
+        } finally {
+            launcher.checkCommand("cluster", "down", "--delete");
+        }
+    }
+
+    private void checkEndedJobs(FrozenCluster cluster) throws Exception {
+        assertThat(findJob(cluster, "cancelled").getState()).isEqualTo(JobStates.CANCELLED);
+        JobReport completed = awaitFrozenOutput(cluster, "completed");
+        assertThat(completed.getComputeSeconds()).isPositive();
+        assertThat(cluster.client.getJobLog(completed.getJobId()).toString())
+                .contains("commit decided");
+    }
+
+    private JobReport awaitFrozenOutput(FrozenCluster cluster, String jobName) throws Exception {
+        waitUntil(
+                jobName + " has ended",
+                () -> JobStates.isTerminal(findJob(cluster, jobName).getState()));
+        JobReport report = cluster.client.getJob(findJob(cluster, jobName).getJobId());
+        assertThat(report.getState()).as("%s", report.getFailure()).isEqualTo(JobStates.COMPLETED);
+        assertThat(TestFiles.readParts(cluster.downloadOutput(jobName))).isEqualTo(expectedParts);
+        return report;
+    }
+
+    private static JobReport findJob(FrozenCluster cluster, String jobName) throws Exception {
+        return cluster.client.listJobs().getJobsList().stream()
+                .filter(job -> job.getName().equals(jobName))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** A rebuilt partition whose digest differs from the recorded one would have failed the job. */
+    private static void checkRebuilt(StageReport stage) {
+        assertThat(stage.getRebuiltTaskCount())
+                .as("rebuilt tasks of stage %d", stage.getStageIndex())
+                .isPositive();
+    }
+
+    private double countRevocations(String historyName) throws IOException {
+        return readJson(historyName).getAsJsonArray("pools").asList().stream()
+                .mapToDouble(pool -> pool.getAsJsonObject().get("unannounced_count").getAsDouble())
+                .sum();
+    }
+
+    private JsonObject readJson(String name) throws IOException {
+        return JsonParser.parseString(Files.readString(directory.resolve(name))).getAsJsonObject();
+    }
+}

@@ -1,0 +1,232 @@
+import io.spotline.cli.client.ApiClient;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.protocol.security.Credentials;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.S3Config;
+import io.spotline.testbed.store.FaultClient;
+import io.spotline.testbed.store.FaultRule;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+
+/**
+ * Writes fixtures.zip with the processes of release 0.1.0 (commit b666102). Run it in this
+ * directory, where INSTALLATION is the unpacked archive of that release:
+ *
+ * <pre>java -cp 'INSTALLATION/lib/*' GenerateFixtures.java INSTALLATION</pre>
+ *
+ * The archive holds coordinator/ and store/ (the disks of a killed cluster with a completed, a
+ * cancelled and two stopped runs of FrozenJob), output/ (the job's output in a directory),
+ * history.json and cluster.json. Stored URIs name only the bucket, and the coordinator has a host
+ * name that a hosts file maps to any loopback address, so nothing depends on the location.
+ */
+public final class GenerateFixtures {
+    private static final String HOST_NAME = "coordinator.test";
+    private static final int COORDINATOR_PORT = 7070;
+    private static final int STORE_PORT = 7080;
+    private static final int COMPRESSION_OFFSET = 14;
+    // The stage that shuffles the join's right side, and the second stage with a pipe.
+    private static final int EARLY_STAGE_INDEX = 2;
+    private static final int LATE_STAGE_INDEX = 10;
+    private static final S3Config.AccessKey ACCESS_KEY =
+            new S3Config.AccessKey("dummyaccess", "dummysecret123");
+
+    private final String host = "127.77.%d.1".formatted(ThreadLocalRandom.current().nextInt(256));
+    private final URI storeEndpoint = URI.create("http://" + host + ":" + STORE_PORT);
+    private final List<Process> processes = new ArrayList<>();
+    private Path installation;
+    private Path work;
+    private Path fixtures;
+
+    void main(String[] arguments) throws Exception {
+        installation = Path.of(arguments[0]).toAbsolutePath();
+        work = Files.createTempDirectory("fixtures");
+        fixtures = Files.createDirectory(work.resolve("fixtures"));
+        Files.writeString(work.resolve("hosts"), host + " " + HOST_NAME + "\n127.0.0.1 localhost\n");
+        if (!runCommand("--version").equals("spotline 0.1.0")) {
+            throw new IllegalArgumentException(installation + " is not release 0.1.0");
+        }
+        createJobFiles();
+        try {
+            createClusterDisks();
+        } finally {
+            for (Process process : processes) {
+                process.destroyForcibly().waitFor();
+            }
+        }
+        checkCompressions();
+        createLocalClusterFiles();
+        runCommand("simulate --trace=crash --workers=20 --data-scale=0.01"
+                + " --save-history=fixtures/history.json");
+        Files.deleteIfExists(Path.of("fixtures.zip"));
+        runTool("jar", "--create", "--no-manifest", "--file=fixtures.zip", "-C", fixtures + "", ".");
+        LocalFiles.deleteTree(work);
+    }
+
+    private void createJobFiles() throws Exception {
+        String classes = work.resolve("classes").toString();
+        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, "FrozenJob.java");
+        runTool("jar", "--create", "--file=" + work.resolve("job.jar"), "-C", classes, ".");
+        // Most rows have key 7, so the join divides that key's range among several tasks.
+        StringBuilder input = new StringBuilder();
+        for (int index = 0; index < 3000; index++) {
+            int key = index % 3 > 0 ? 7 : index * 17 % 1200;
+            input.append(key + "\t" + (index % 97 + 1) * 0.1 + "\t" + "N".repeat(700) + "\n");
+        }
+        Files.writeString(work.resolve("rows.tsv"), input);
+    }
+
+    private void createClusterDisks() throws Exception {
+        String address = HOST_NAME + ":" + COORDINATOR_PORT;
+        String connection = " --coordinators=" + address + " --credentials=credentials";
+        runCommand("credentials create credentials");
+        startProcess("store --data-directory=fixtures/store --bucket=spotline --host=%s --port=%d"
+                .formatted(host, STORE_PORT));
+        startProcess("coordinator --data-directory=fixtures/coordinator"
+                + " --store=s3://spotline/cluster --address=" + address + connection);
+        for (String codec : List.of("none", "lz4", "zstd")) {
+            startProcess("worker --cores=1 --memory=512m --compression=%s --data-directory=%s%s"
+                    .formatted(codec, codec, connection));
+        }
+        try (ApiClient client = new ApiClient(
+                        List.of(new CoordinatorAddress(host, COORDINATOR_PORT)),
+                        Credentials.loadBundle(work.resolve("credentials")),
+                        Duration.ofMinutes(2));
+                FaultClient faults = new FaultClient(storeEndpoint, ACCESS_KEY)) {
+            waitUntil(() -> client.getClusterStatus().getWorkersCount() == 3);
+            runCommand("put rows.tsv s3://spotline/input" + connection);
+            String submit = "submit job.jar FrozenJob --input=s3://spotline/input/rows.tsv"
+                    + connection + " --name=%1$s --idempotency-key=%1$s --output=s3://spotline/%1$s";
+            runCommand(submit.formatted("completed") + " --wait");
+
+            // Under checkpoint-all, a job stops at the stage whose uploads the store holds.
+            submit += " --policy=checkpoint-all";
+            holdCheckpoint(faults, LATE_STAGE_INDEX);
+            String lateJobId = runCommand(submit.formatted("stopped-late"));
+            waitUntil(() -> isStoppedAt(client.getJob(lateJobId), LATE_STAGE_INDEX));
+            holdCheckpoint(faults, EARLY_STAGE_INDEX);
+            String earlyJobId = runCommand(submit.formatted("stopped-early"));
+            waitUntil(() -> isStoppedAt(client.getJob(earlyJobId), EARLY_STAGE_INDEX));
+
+            // Each reply commits a Raft entry, and a snapshot follows 4,096 entries.
+            while (listFiles(fixtures.resolve("coordinator")).stream()
+                    .noneMatch(file -> file.toString().endsWith(".md5"))) {
+                for (int index = 0; index < 100; index++) {
+                    client.getStatistics();
+                }
+            }
+            // These follow the snapshot. The last puts all records in the decision log.
+            client.cancelJob(runCommand(submit.formatted("cancelled")));
+            client.setPrice(0, 0.25);
+            client.setStatistics(client.getStatistics());
+            printStages(client.getJob(earlyJobId));
+            printStages(client.getJob(lateJobId));
+        }
+    }
+
+    private void holdCheckpoint(FaultClient faults, int stageIndex) throws Exception {
+        String keyPattern = "/checkpoints/\\w+/" + stageIndex + "/";
+        faults.addRule(FaultRule.createRule("PUT", keyPattern, FaultRule.Action.HOLD_BEFORE)
+                .withCount(Integer.MAX_VALUE));
+    }
+
+    private boolean isStoppedAt(JobReport report, int stageIndex) {
+        return report.getSavedCheckpointCount() == stageIndex
+                && report.getStages(stageIndex).getCheckpointState().equals("pending");
+    }
+
+    private void printStages(JobReport report) {
+        for (StageReport stage : report.getStagesList()) {
+            System.out.printf("stage %d: %d of %d tasks, checkpoint %s, %s%n", stage.getStageIndex(),
+                    stage.getFinishedTaskCount(), stage.getTaskCount(), stage.getCheckpointState(),
+                    stage.getOperatorNamesList());
+        }
+    }
+
+    private void checkCompressions() throws Exception {
+        Set<Byte> codes = new TreeSet<>();
+        for (Path file : listFiles(fixtures.resolve("store/spotline/cluster/checkpoints"))) {
+            codes.add(Files.readAllBytes(file)[COMPRESSION_OFFSET]);
+        }
+        if (codes.size() != 3) {
+            throw new IllegalStateException("the checkpoints have only the codecs " + codes);
+        }
+    }
+
+    private void createLocalClusterFiles() throws Exception {
+        runCommand("cluster up --cluster=local --workers=1 --worker-memory=512m"
+                + " --worker-option=--disk-budget=1g");
+        try {
+            runCommand("submit job.jar FrozenJob --input=rows.tsv --output=fixtures/output --wait"
+                    + " --cluster=local");
+        } finally {
+            runCommand("cluster down --cluster=local");
+        }
+        Files.writeString(
+                fixtures.resolve("cluster.json"),
+                Files.readString(work.resolve("local/cluster.json"))
+                        .replace(work.resolve("local").toRealPath().toString(), "CLUSTER_DIRECTORY"));
+    }
+
+    private ProcessBuilder createProcessBuilder(String arguments) {
+        List<String> command = new ArrayList<>(List.of(installation + "/bin/spotline"));
+        command.addAll(List.of(arguments.split(" ")));
+        ProcessBuilder builder = new ProcessBuilder(command).directory(work.toFile());
+        builder.environment().putAll(Map.of(
+                "AWS_ENDPOINT_URL", storeEndpoint.toString(),
+                "AWS_ACCESS_KEY_ID", ACCESS_KEY.id(),
+                "AWS_SECRET_ACCESS_KEY", ACCESS_KEY.secret(),
+                "AWS_REGION", "us-east-1",
+                "AWS_EC2_METADATA_DISABLED", "true",
+                "SPOTLINE_AOT", "off",
+                "SPOTLINE_JVM_OPTIONS", "-Djdk.net.hosts.file=" + work.resolve("hosts")));
+        return builder.redirectError(ProcessBuilder.Redirect.appendTo(work.resolve("log").toFile()));
+    }
+
+    private void startProcess(String arguments) throws Exception {
+        processes.add(createProcessBuilder(arguments).start());
+    }
+
+    /** Returns the standard output. */
+    private String runCommand(String arguments) throws Exception {
+        Process process = createProcessBuilder(arguments).start();
+        String output = process.inputReader().readAllAsString().strip();
+        if (process.waitFor() != 0) {
+            throw new IllegalStateException(arguments + " failed; see " + work + "/log\n" + output);
+        }
+        return output;
+    }
+
+    private void runTool(String name, String... arguments) {
+        if (ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments) != 0) {
+            throw new IllegalStateException(name + " failed");
+        }
+    }
+
+    private List<Path> listFiles(Path directory) throws Exception {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private void waitUntil(Callable<Boolean> condition) throws Exception {
+        for (int attemptIndex = 0; !condition.call(); attemptIndex++) {
+            if (attemptIndex == 600) {
+                throw new IllegalStateException("timeout; see " + work + "/log");
+            }
+            Thread.sleep(100);
+        }
+    }
+}
