@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.message.ApiError;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -23,8 +24,6 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.StorageUris;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -39,8 +38,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -54,9 +51,6 @@ public final class TestGroup implements AutoCloseable {
     static final int SNAPSHOT_INTERVAL = 32;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    // Below the range from which Linux assigns ports to outgoing connections.
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
 
     final Path directory;
     final Credentials credentials;
@@ -79,18 +73,9 @@ public final class TestGroup implements AutoCloseable {
         }
     }
 
-    public static CoordinatorAddress findFreeAddress() {
-        while (true) {
-            int port = NEXT_PORT.getAndAdd(CoordinatorAddress.PORT_COUNT);
-            try {
-                for (int offset = 0; offset < CoordinatorAddress.PORT_COUNT; offset++) {
-                    new ServerSocket(port + offset, 1, InetAddress.getLoopbackAddress()).close();
-                }
-                return new CoordinatorAddress("127.0.0.1", port);
-            } catch (IOException _) {
-                // Try the next ports.
-            }
-        }
+    public static CoordinatorAddress findFreeAddress() throws IOException {
+        return new CoordinatorAddress(
+                "127.0.0.1", FreePorts.findPorts(CoordinatorAddress.PORT_COUNT));
     }
 
     String getStoreUri() {

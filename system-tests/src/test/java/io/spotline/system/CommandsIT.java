@@ -41,8 +41,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The client commands, their messages and their exit codes, against one shared cluster. */
+@Execution(ExecutionMode.SAME_THREAD)
 class CommandsIT {
     private static TestCluster cluster;
 

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.gson.JsonObject;
-import io.spotline.cli.cluster.FreePorts;
 import io.spotline.cli.cluster.Installation;
 import io.spotline.examples.nightly.GenerateReads;
 import io.spotline.examples.nightly.NightlyDigests;
 import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.examples.nightly.NightlyPipeline;
 import io.spotline.examples.nightly.Scale;
+import io.spotline.protocol.FreePorts;
 import io.spotline.storage.S3Config.AccessKey;
 import io.spotline.testsupport.MinioServer;
 import java.net.URI;

@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
     private final Path directory;
     private final Path controlDirectory;
 
-    /** The process logs are kept in {@code target/cluster-logs/<name>}. */
+    /** The process logs are kept in {@code target/cluster-logs/<name>/<cluster>}. */
     TestCluster(Path directory, String name, String... workerArguments) throws Exception {
         this.directory = directory;
         controlDirectory = Files.createDirectory(directory.resolve("control"));
@@ -51,7 +51,9 @@ final class TestCluster implements AutoCloseable {
         (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))
                 .forEach(config::addWorkerArgument);
         processes = LocalCluster.startTemporaryCluster(directory, config);
-        processes.keepLogs(Path.of("target", "cluster-logs", name));
+        processes.keepLogs(
+                Path.of("target", "cluster-logs", name)
+                        .resolve(processes.getDirectory().getFileName()));
         client = processes.createClient(Conditions.TIMEOUT);
         S3Config s3Config = processes.getS3Config();
         storeFaults = new FaultClient(s3Config.endpoint(), s3Config.accessKey());

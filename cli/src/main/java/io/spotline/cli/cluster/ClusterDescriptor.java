@@ -4,6 +4,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.FreePorts;
 import io.spotline.storage.S3Config;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;

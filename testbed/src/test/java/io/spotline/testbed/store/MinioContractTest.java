@@ -4,11 +4,10 @@ import static io.spotline.testbed.store.StoreFixtures.ACCESS_KEY;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spotline.protocol.FreePorts;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
 import io.spotline.testsupport.MinioServer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -19,10 +18,7 @@ class MinioContractTest extends ObjectStoreContract {
     @Override
     Backend startBackend(Path directory) throws Exception {
         assumeTrue(MinioServer.isInstalled(), "minio is not on PATH");
-        URI endpoint;
-        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-            endpoint = URI.create("http://127.0.0.1:" + socket.getLocalPort());
-        }
+        URI endpoint = URI.create("http://127.0.0.1:" + FreePorts.findPorts(1));
         MinioServer server = MinioServer.startServer(directory, endpoint, ACCESS_KEY, "data");
         try (S3Client client = StoreFixtures.createSdkClient(endpoint)) {
             waitUntil("MinIO serves the bucket", () -> canListBucket(client));
