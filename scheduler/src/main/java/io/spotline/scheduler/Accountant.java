@@ -115,6 +115,7 @@ final class Accountant {
     static void inheritAccounting(JobRun job, JobReport record, long timeMicros) {
         job.counters.clear().mergeFrom(record).clearStages();
         job.inheritedBillingMicros = timeMicros;
+        job.reportedComputeSeconds = record.getComputeSeconds();
         for (StageReport report : record.getStagesList()) {
             StageRun stage = job.stages.get(report.getStageIndex());
             stage.storeWaitShare = report.getStoreWaitShare();

@@ -38,6 +38,7 @@ final class Attempts {
                         .setAttemptId(attempt.id)
                         .setKey(task.createKey())
                         .setLayout(stage.layout)
+                        .setIsolated(task.failures != null && task.failures.needsIsolation)
                         .addAllInputs(stage.computeInputRanges(task))
                         .setPriority((stage.isCompleted ? REBUILD_PRIORITY : 0) - stage.depth);
         if (stage.plan.hasSource()) {

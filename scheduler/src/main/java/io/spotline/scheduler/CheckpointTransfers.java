@@ -130,6 +130,7 @@ final class CheckpointTransfers {
     }
 
     void applySave(StageRun stage, CheckpointSaved record) {
+        stage.wasCheckpointSaved = true;
         stage.job.savedCheckpointCount++;
         stage.job.savedCheckpointBytes += stage.storedBytes;
         if (stage.checkpointState != CheckpointState.RELEASED) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +189,7 @@ public final class ClusterScheduler implements Scheduler {
         } else if (record.hasStatistics()
                 && (!hasStarted || record.getStatistics().getSchedulerId() != schedulerId)) {
             parts.estimator.importStatistics(record.getStatistics());
-            parts.bandwidth.setBytesPerSecond(record.getStatistics().getStoreBytesPerSecond());
+            parts.bandwidth.importEstimate(record.getStatistics().getStoreBytesPerSecond());
             inheritedStatistics = record.getStatistics();
         } else if (record.hasFleetChanged() && !hasStarted) {
             recordedFleet = record.getFleetChanged();
@@ -277,6 +278,7 @@ public final class ClusterScheduler implements Scheduler {
         parts.replicator.removeJob(job, fleet.getWorkers());
         parts.checkpoints.removeJob(job);
         parts.dispatcher.removeJob(job);
+        parts.verifier.removeJob(job);
         if (hasStarted) {
             parts.estimator.recordJobEnd(job);
             parts.bandwidth.raiseEstimate();
@@ -293,6 +295,7 @@ public final class ClusterScheduler implements Scheduler {
             grace = null;
             inventories.adoptCopies();
             fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
+            jobsById.values().forEach(job -> job.recordLostCompute(nowMicros));
         }
         if (grace == null) {
             if (nowMicros >= nextHousekeepingMicros) {
@@ -390,7 +393,7 @@ public final class ClusterScheduler implements Scheduler {
                                         .exportStatistics()
                                         .setSchedulerId(schedulerId)
                                         .setStoreBytesPerSecond(
-                                                parts.bandwidth.getBytesPerSecond())));
+                                                parts.bandwidth.getMeasuredBytesPerSecond())));
     }
 
     @Override
@@ -420,7 +423,20 @@ public final class ClusterScheduler implements Scheduler {
     @Override
     public List<WorkerStatus> createWorkerStatuses(long nowMicros) {
         return fleet.getWorkers().stream()
-                .map(worker -> JobReports.createWorkerStatus(worker, nowMicros))
+                .map(
+                        worker ->
+                                JobReports.createWorkerStatus(
+                                        worker, findQuarantineReason(worker), nowMicros))
                 .toList();
+    }
+
+    private String findQuarantineReason(WorkerState worker) {
+        return worker.isQuarantined
+                ? "its peers cannot reach it"
+                : jobsById.values().stream()
+                        .map(job -> parts.failures.findQuarantineReason(worker, job))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse("");
     }
 }

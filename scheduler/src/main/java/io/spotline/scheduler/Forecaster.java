@@ -5,7 +5,6 @@ import io.spotline.protocol.message.Forecast;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
-import io.spotline.protocol.message.TimelineSample;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,12 +26,14 @@ final class Forecaster {
     private final Fleet fleet;
     private final Accountant accountant;
     private final Outbox outbox;
+    private final CopyCostEstimator copyCosts;
 
     Forecaster(AutoscalingConfig autoscaling, SchedulerParts parts) {
         this.autoscaling = autoscaling;
         fleet = parts.fleet;
         accountant = parts.accountant;
         outbox = parts.outbox;
+        copyCosts = parts.planner.copyCosts;
     }
 
     void addEndedJob(JobReport report) {
@@ -61,7 +62,7 @@ final class Forecaster {
                         job.stages.stream().map(stage -> stage.plan.getName()).toList());
         // Revoked workers are replaced, and an autoscaled fleet grows again after the input.
         double workerCount = fleet.getWorkerCount();
-        double fullWorkerCount = Math.max(workerCount, findPeakWorkerCount(job));
+        double fullWorkerCount = Math.max(workerCount, FailureFreeTime.findPeakWorkerCount(job));
         double slotsPerWorker = Math.max(1, fleet.getSlotCount() / Math.max(1, workerCount));
         RemainingTime remaining;
         if (reference != null) {
@@ -84,13 +85,12 @@ final class Forecaster {
         double bill =
                 counters.getPriceWeightedWorkerSeconds()
                         + remainingWorkerSeconds * accountant.getMeanPrice();
-        // Without failures, the billed time would be shorter by the recomputed share of the work.
-        double usefulSeconds = job.usefulMicros / 1e6;
         double baselineBill =
                 (counters.getBilledWorkerSeconds() + remainingWorkerSeconds)
-                        * (usefulSeconds > 0
-                                ? usefulSeconds / (usefulSeconds + counters.getRecomputedSeconds())
-                                : 1);
+                        * FailureFreeTime.estimateBilledFraction(
+                                job,
+                                copyCosts.estimateCost().secondsPerByte(),
+                                outbox.getNowMicros());
         Forecast.Builder forecast =
                 Forecast.newBuilder()
                         .setWallSeconds(elapsedSeconds + remaining.getSeconds())
@@ -99,13 +99,6 @@ final class Forecaster {
                         .setReferenceJobId(reference == null ? "" : reference.getJobId());
         addWarnings(job, forecast, elapsedSeconds);
         counters.setForecast(forecast);
-    }
-
-    private static int findPeakWorkerCount(JobRun job) {
-        return job.history.getTimelineList().stream()
-                .mapToInt(TimelineSample::getWorkerCount)
-                .max()
-                .orElse(0);
     }
 
     private void addWarnings(JobRun job, Forecast.Builder forecast, double elapsedSeconds) {

@@ -31,7 +31,7 @@ final class JobReports {
                 .setStallReason(job.isCommitDecided ? "" : job.stallReason)
                 .setSubmittedEpochSeconds(job.submittedMicros / 1e6)
                 .setWallSeconds(job.getElapsedSeconds(nowMicros))
-                .setComputeSeconds(job.usefulMicros / 1e6 + job.counters.getRecomputedSeconds());
+                .setComputeSeconds(job.updateComputeSeconds(nowMicros));
     }
 
     static JobReport.Builder createReport(JobRun job, long nowMicros) {
@@ -42,9 +42,14 @@ final class JobReports {
 
     private static StageReport createStageReport(StageRun stage) {
         CheckpointState checkpointState =
-                stage.checkpointState == CheckpointState.PROPOSED
-                        ? CheckpointState.PENDING
-                        : stage.checkpointState;
+                switch (stage.checkpointState) {
+                    case PROPOSED -> CheckpointState.PENDING;
+                    case RELEASED ->
+                            stage.wasCheckpointSaved
+                                    ? CheckpointState.RELEASED
+                                    : CheckpointState.NONE;
+                    case NONE, PENDING, SAVED -> stage.checkpointState;
+                };
         StageReport.Builder report =
                 StageReport.newBuilder()
                         .setStageIndex(stage.index)
@@ -94,8 +99,10 @@ final class JobReports {
                 .toLowerCase(Locale.ROOT);
     }
 
-    static WorkerStatus createWorkerStatus(WorkerState worker, long nowMicros) {
+    static WorkerStatus createWorkerStatus(
+            WorkerState worker, String quarantineReason, long nowMicros) {
         return WorkerStatus.newBuilder()
+                .setQuarantineReason(quarantineReason)
                 .setWorkerId(Identifiers.formatId(worker.id))
                 .setAddress(worker.peer.getHost() + ":" + worker.peer.getPort())
                 .setPool(worker.pool)

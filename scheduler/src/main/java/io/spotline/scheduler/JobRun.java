@@ -10,7 +10,9 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,12 @@ final class JobRun {
 
     /** The times at which stages completed, in order. */
     final List<Long> completionMicros = new ArrayList<>();
+
+    /** The workers on which tasks of this job have failed. */
+    final Map<WorkerState, WorkerStanding> standings = new LinkedHashMap<>();
+
+    /** The highest compute time that this or an earlier leader has reported. */
+    double reportedComputeSeconds;
 
     int maxDepth;
     int savedCheckpointCount;
@@ -141,6 +149,34 @@ final class JobRun {
 
     void addRecomputedMicros(long micros) {
         counters.setRecomputedSeconds(counters.getRecomputedSeconds() + micros / 1e6);
+    }
+
+    /** Returns the slot time of all attempts, the running ones included. It never decreases. */
+    double updateComputeSeconds(long nowMicros) {
+        reportedComputeSeconds =
+                Math.max(reportedComputeSeconds, sumKnownComputeSeconds(nowMicros));
+        return reportedComputeSeconds;
+    }
+
+    /** Counts as recomputed what an earlier leader has reported, but no worker holds any more. */
+    void recordLostCompute(long nowMicros) {
+        addRecomputedMicros(
+                (long)
+                        (1e6
+                                * Math.max(
+                                        0,
+                                        reportedComputeSeconds
+                                                - sumKnownComputeSeconds(nowMicros))));
+    }
+
+    private double sumKnownComputeSeconds(long nowMicros) {
+        long micros = usefulMicros;
+        for (StageRun stage : runningStages) {
+            for (Attempt attempt : stage.attempts) {
+                micros += attempt.hasStarted ? nowMicros - attempt.progressMicros : 0;
+            }
+        }
+        return micros / 1e6 + counters.getRecomputedSeconds();
     }
 
     void addDecision(PolicyDecision decision) {

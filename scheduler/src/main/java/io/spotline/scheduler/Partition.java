@@ -43,7 +43,7 @@ final class Partition {
     /** Whether this task counts as a demand on the partitions that it reads. */
     boolean demandsInputs;
 
-    int userErrorCount;
+    @Nullable TaskFailures failures;
 
     Partition(StageRun stage, int index) {
         this.stage = stage;

@@ -66,19 +66,7 @@ record RemainingTime(double inputSeconds, double otherSeconds) {
      */
     static RemainingTime extrapolateProgress(JobRun job, int slotCount, long nowMicros) {
         List<StageRun> stages = job.stages.stream().filter(stage -> stage.resultCount > 0).toList();
-        double[] stageSeconds =
-                StageTimes.attributeSeconds(
-                        stages.stream()
-                                .map(
-                                        stage ->
-                                                new StageTimes.Interval(
-                                                        job.getElapsedSeconds(stage.startMicros),
-                                                        job.getElapsedSeconds(
-                                                                stage.isCompleted
-                                                                        ? stage.endMicros
-                                                                        : nowMicros),
-                                                        stage.computeMicros / 1e6))
-                                .toList());
+        double[] stageSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
         double inputSeconds = 0;
         double otherSeconds = 0;
         double sampleSeconds = 0;

@@ -22,6 +22,8 @@ final class SchedulerParts {
     final Speculator speculator;
     final DiskReclaimer reclaimer;
     final Accountant accountant;
+    final FailureHandler failures;
+    final DeterminismVerifier verifier;
 
     SchedulerParts(long leaderEpoch, Collection<JobRun> jobs) {
         outbox = new Outbox(leaderEpoch);
@@ -34,8 +36,11 @@ final class SchedulerParts {
         checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
         planner =
                 new ProtectionPlanner(fleet, estimator, bandwidth, replicator, checkpoints, outbox);
-        dispatcher = new TaskDispatcher(fleet, attempts, planner.copyCosts, outbox);
-        speculator = new Speculator(fleet, attempts, outbox);
+        failures = new FailureHandler(fleet, progress, outbox);
+        verifier = new DeterminismVerifier(fleet, progress, outbox);
+        dispatcher =
+                new TaskDispatcher(fleet, attempts, planner.copyCosts, failures, verifier, outbox);
+        speculator = new Speculator(fleet, attempts, failures, verifier, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
         accountant = new Accountant(jobs, fleet, outbox);
     }

@@ -10,6 +10,12 @@ final class Speculator {
     private static final double STRAGGLER_FACTOR = 2.5;
     private static final long MIN_STRAGGLER_MICROS = 500_000;
 
+    /** An attempt that takes this multiple of the stage's longest finished task may be hanging. */
+    private static final double HANGING_FACTOR = 4;
+
+    /** The same bound in a stage without a finished task. */
+    private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
+
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
@@ -34,7 +40,17 @@ final class Speculator {
     private final Outbox outbox;
     private long nextScanMicros;
 
-    Speculator(Fleet fleet, Attempts attempts, Outbox outbox) {
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
+
+    Speculator(
+            Fleet fleet,
+            Attempts attempts,
+            FailureHandler failures,
+            DeterminismVerifier verifier,
+            Outbox outbox) {
+        this.failures = failures;
+        this.verifier = verifier;
         this.fleet = fleet;
         this.attempts = attempts;
         this.outbox = outbox;
@@ -144,10 +160,15 @@ final class Speculator {
                         ? stage.attempts.size() * 20 <= stage.resultCount + 20
                         : stage.attempts.size() <= 4 * stage.resultCount;
         double expectedMicros = Math.max(meanMicros, (double) attempt.partition.computeMicros);
-        return stage.resultCount > 0
-                && isTail
-                && outbox.getNowMicros() - attempt.progressMicros
-                        > STRAGGLER_FACTOR * expectedMicros + MIN_STRAGGLER_MICROS;
+        long elapsedMicros = outbox.getNowMicros() - attempt.progressMicros;
+        if (stage.resultCount == 0) {
+            return stage.attempts.size() == 1 && elapsedMicros > FIRST_TASK_HANGING_MICROS;
+        }
+        return elapsedMicros
+                > MIN_STRAGGLER_MICROS
+                        + (isTail
+                                ? STRAGGLER_FACTOR * expectedMicros
+                                : HANGING_FACTOR * stage.maxTaskMicros);
     }
 
     private boolean hasIdleSlot() {
@@ -161,6 +182,9 @@ final class Speculator {
                 return null;
             }
             if (worker != attempt.worker
+                    && failures.acceptsJob(worker, attempt.partition.stage.job)
+                    && failures.acceptsRetry(worker, attempt.partition)
+                    && verifier.acceptsWorker(worker, attempt.partition)
                     && getWarmUpState(worker, attempt.partition.stage) != WarmUpState.LOADING) {
                 return worker;
             }

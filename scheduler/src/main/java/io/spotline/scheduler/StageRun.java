@@ -89,6 +89,7 @@ final class StageRun {
     int holderCount;
 
     CheckpointState checkpointState = CheckpointState.NONE;
+    boolean wasCheckpointSaved;
     long uploadedBytes;
     final StageRisk risk = new StageRisk();
 

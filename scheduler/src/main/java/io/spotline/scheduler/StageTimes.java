@@ -44,4 +44,20 @@ final class StageTimes {
                                                         interval.startSeconds(), 0.0)))
                 .toArray();
     }
+
+    /** Attributes the time so far of {@code job} to its {@code stages}. */
+    static double[] attributeSeconds(JobRun job, List<StageRun> stages, long nowMicros) {
+        return attributeSeconds(
+                stages.stream()
+                        .map(
+                                stage ->
+                                        new Interval(
+                                                job.getElapsedSeconds(stage.startMicros),
+                                                job.getElapsedSeconds(
+                                                        stage.isCompleted
+                                                                ? stage.endMicros
+                                                                : nowMicros),
+                                                stage.computeMicros / 1e6))
+                        .toList());
+    }
 }

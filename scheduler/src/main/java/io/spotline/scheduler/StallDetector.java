@@ -2,7 +2,7 @@ package io.spotline.scheduler;
 
 /** Decides whether a job is stalled, and why. */
 final class StallDetector {
-    /** A worker with this many transient failures in a row does not count as usable. */
+    /** A worker with this many failures of a job in a row is not usable for it. */
     private static final int FAILING_WORKER_THRESHOLD = 5;
 
     private final int defaultMinWorkerCount;
@@ -51,8 +51,9 @@ final class StallDetector {
         boolean isBusy = false;
         String reason = "";
         for (WorkerState worker : fleet.getWorkers()) {
-            if (worker.failureCount >= FAILING_WORKER_THRESHOLD) {
-                reason = "every attempt fails: " + worker.lastFailure;
+            WorkerStanding standing = job.standings.get(worker);
+            if (standing != null && standing.failureCount >= FAILING_WORKER_THRESHOLD) {
+                reason = "every attempt fails: " + standing.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
                 reason = "the object store is unreachable from the workers";
             } else {

@@ -13,7 +13,17 @@ final class StoreBandwidthEstimator {
     /** Without an estimate, a checkpoint that is too large for the store wastes all it uploads. */
     private static final int FIRST_SAMPLE_UPLOAD_COUNT = 16;
 
+    /** Version 0.1.0 could store any multiple of the true bandwidth. */
+    private static final double MAX_IMPORTED_BYTES_PER_SECOND = 25e9;
+
+    private static final double MAX_PROBE_FACTOR = 2;
+
     private double bytesPerSecond;
+    private double probeFactor = 1;
+
+    /** Whether this leader has measured the estimate. Its first sample replaces an imported one. */
+    private boolean isMeasured;
+
     private boolean isMeasuring;
     private double sampleSeconds;
     private long sampleBytes;
@@ -21,11 +31,16 @@ final class StoreBandwidthEstimator {
 
     /** Returns the estimate, or 0 before the first measurement. */
     double getBytesPerSecond() {
+        return probeFactor * bytesPerSecond;
+    }
+
+    double getMeasuredBytesPerSecond() {
         return bytesPerSecond;
     }
 
-    void setBytesPerSecond(double bytesPerSecond) {
-        this.bytesPerSecond = bytesPerSecond;
+    void importEstimate(double bytesPerSecond) {
+        this.bytesPerSecond = Math.min(bytesPerSecond, MAX_IMPORTED_BYTES_PER_SECOND);
+        isMeasured = false;
     }
 
     /** Accounts for the interval that has ended, and describes the uploads of the next one. */
@@ -37,12 +52,14 @@ final class StoreBandwidthEstimator {
         sampleSeconds += isMeasuring ? elapsedSeconds : 0;
         isMeasuring = isUncontended && hasLargeUploads;
         if (sampleUploadCount
-                        >= (bytesPerSecond == 0
+                        >= (!isMeasured
                                 ? Math.max(FIRST_SAMPLE_UPLOAD_COUNT, 2 * uploadCount)
                                 : SAMPLE_UPLOAD_COUNT)
                 && sampleSeconds > 0) {
             double sample = sampleBytes / sampleSeconds;
-            bytesPerSecond = bytesPerSecond == 0 ? sample : 0.7 * bytesPerSecond + 0.3 * sample;
+            bytesPerSecond = isMeasured ? 0.7 * bytesPerSecond + 0.3 * sample : sample;
+            isMeasured = true;
+            probeFactor = 1;
             sampleSeconds = 0;
             sampleBytes = 0;
             sampleUploadCount = 0;
@@ -51,7 +68,7 @@ final class StoreBandwidthEstimator {
 
     /** Call after each job: an estimate that is too low would stop the uploads that correct it. */
     void raiseEstimate() {
-        bytesPerSecond *= 1.1;
+        probeFactor = Math.min(MAX_PROBE_FACTOR, 1.1 * probeFactor);
     }
 
     void addUpload(long byteCount) {

@@ -33,7 +33,18 @@ final class TaskDispatcher {
     private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
 
-    TaskDispatcher(Fleet fleet, Attempts attempts, CopyCostEstimator copyCosts, Outbox outbox) {
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
+
+    TaskDispatcher(
+            Fleet fleet,
+            Attempts attempts,
+            CopyCostEstimator copyCosts,
+            FailureHandler failures,
+            DeterminismVerifier verifier,
+            Outbox outbox) {
+        this.failures = failures;
+        this.verifier = verifier;
         this.copyCosts = copyCosts;
         this.fleet = fleet;
         this.attempts = attempts;
@@ -117,9 +128,7 @@ final class TaskDispatcher {
                     if (worker == null) {
                         return false;
                     }
-                    Partition task = chooseTask(current, worker);
-                    if (task != null) {
-                        attempts.leaseTask(task, worker);
+                    if (leaseTask(current, worker)) {
                         runnableCount--;
                         return true;
                     }
@@ -129,20 +138,42 @@ final class TaskDispatcher {
             return false;
         }
 
-        private @Nullable Partition chooseTask(StageRun current, WorkerState worker) {
+        /** Leases a task to {@code worker}, or a retry to the worker that suits it. */
+        private boolean leaseTask(StageRun current, WorkerState worker) {
             Partition localTask = current.hasNarrowInput() ? takeLocalTask(current, worker) : null;
             if (localTask != null) {
-                return localTask;
+                attempts.leaseTask(localTask, worker);
+                return true;
             }
             for (int rank; (rank = current.runnableRanks.nextSetBit(nextRank)) >= 0; ) {
                 nextRank = rank + 1;
                 Partition task = current.partitionsByRank.get(rank);
-                if (!current.isInputMissing(task)) {
-                    return task;
+                WorkerState choice = isRetry(task) ? chooseRetryWorker(task) : worker;
+                if (choice != null && !current.isInputMissing(task)) {
+                    attempts.leaseTask(task, choice);
+                    return true;
                 }
             }
-            return null;
+            return false;
         }
+    }
+
+    private boolean isRetry(Partition task) {
+        return task.failures != null || verifier.hasFirstRun(task);
+    }
+
+    private @Nullable WorkerState chooseRetryWorker(Partition task) {
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (worker.load >= getCapacity(worker, true)) {
+                break;
+            }
+            if (failures.acceptsJob(worker, task.stage.job)
+                    && failures.acceptsRetry(worker, task)
+                    && verifier.acceptsWorker(worker, task)) {
+                return worker;
+            }
+        }
+        return null;
     }
 
     /** Leases one task to the least loaded worker that holds its input and has room. */
@@ -152,7 +183,10 @@ final class TaskDispatcher {
                 return false;
             }
             Partition task =
-                    worker.getDiskShare() < FULL_DISK_SHARE ? takeLocalTask(stage, worker) : null;
+                    worker.getDiskShare() < FULL_DISK_SHARE
+                                    && failures.acceptsJob(worker, stage.job)
+                            ? takeLocalTask(stage, worker)
+                            : null;
             if (task != null) {
                 attempts.leaseTask(task, worker);
                 return true;
@@ -166,7 +200,9 @@ final class TaskDispatcher {
         Deque<Partition> localTasks =
                 localTasksByStage.computeIfAbsent(stage, this::groupTasksByHolder).get(worker);
         for (Partition task; localTasks != null && (task = localTasks.pollLast()) != null; ) {
-            if (stage.runnableRanks.get(task.rank) && !stage.isInputMissing(task)) {
+            if (stage.runnableRanks.get(task.rank)
+                    && !isRetry(task)
+                    && !stage.isInputMissing(task)) {
                 stage.localityDelay.recordLocalLease(outbox.getNowMicros());
                 return task;
             }
@@ -204,6 +240,9 @@ final class TaskDispatcher {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (!failures.acceptsJob(worker, stage.job)) {
+                continue;
+            }
             if (worker.load >= getCapacity(worker, allowsQueueing)
                     || skipCount++ == MAX_FULL_WORKER_SKIPS) {
                 break;
@@ -222,6 +261,7 @@ final class TaskDispatcher {
                         && worker.isRecorded
                         && !worker.isQuarantined
                         && worker.backoffEndMicros == 0
+                        && failures.acceptsJob(worker, stage.job)
                         && canFinishTask(worker, stage, outbox.getNowMicros())) {
                     return worker;
                 }
@@ -257,12 +297,17 @@ final class TaskDispatcher {
                                                             / worker.slotCount)
                                     .thenComparingInt(worker -> worker.attemptsById.size())
                                     .thenComparingInt(worker -> worker.sequenceNumber));
-            workers.addAll(fleet.getWorkersByLoad());
-            for (int rank;
+            fleet.getWorkersByLoad().stream()
+                    .filter(worker -> failures.acceptsJob(worker, job))
+                    .forEach(workers::add);
+            for (int rank = -1;
                     leaseBudget > 0
                             && !workers.isEmpty()
-                            && (rank = stage.runnableRanks.nextSetBit(0)) >= 0;
+                            && (rank = stage.runnableRanks.nextSetBit(rank + 1)) >= 0;
                     leaseBudget--) {
+                if (isRetry(stage.partitionsByRank.get(rank))) {
+                    continue;
+                }
                 WorkerState worker = workers.remove();
                 attempts.leaseTask(stage.partitionsByRank.get(rank), worker);
                 leaseCounts.merge(worker, 1, Integer::sum);

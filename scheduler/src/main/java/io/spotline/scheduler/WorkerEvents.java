@@ -1,6 +1,5 @@
 package io.spotline.scheduler;
 
-import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
@@ -16,26 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies what workers report about their tasks and transfers. */
 final class WorkerEvents {
-    private static final int MAX_USER_ERROR_COUNT = 3;
 
     private final Map<Long, JobRun> jobsById;
-    private final Fleet fleet;
+
     private final Attempts attempts;
     private final PartitionCatalog catalog;
     private final Replicator replicator;
     private final CheckpointTransfers checkpoints;
-    private final JobProgress progress;
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
     private final ProtectionPlanner planner;
     private final Outbox outbox;
 
     WorkerEvents(Map<Long, JobRun> jobsById, SchedulerParts parts) {
         this.jobsById = jobsById;
-        this.fleet = parts.fleet;
+
         this.attempts = parts.attempts;
         this.catalog = parts.catalog;
         this.replicator = parts.replicator;
         this.checkpoints = parts.checkpoints;
-        this.progress = parts.progress;
+        this.failures = parts.failures;
+        this.verifier = parts.verifier;
         this.planner = parts.planner;
         this.outbox = parts.outbox;
     }
@@ -67,9 +67,18 @@ final class WorkerEvents {
                 outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
             } else {
                 // Whether it has a slot is unknown; assuming so keeps it from being moved.
-                attempts.addAttempt(task.getAttemptId(), partition, worker, task.getInputsFetched())
-                                .hasStarted =
-                        task.getInputsFetched();
+                Attempt attempt =
+                        attempts.addAttempt(
+                                task.getAttemptId(), partition, worker, task.getInputsFetched());
+                attempt.hasStarted = task.getInputsFetched();
+                attempt.progressMicros -= task.getSlotMicros();
+            }
+        }
+        for (RunningTask suspect : registration.getCrash().getSuspectsList()) {
+            Partition partition = findPartition(suspect.getKey());
+            if (partition != null) {
+                failures.recordCrash(
+                        partition, suspect.getAttemptId(), worker, registration.getCrash());
             }
         }
     }
@@ -99,13 +108,13 @@ final class WorkerEvents {
                 stage.job.addRecomputedMicros(result.getPartition().getComputeMicros());
             }
         }
-        worker.failureCount = 0;
+        failures.recordSuccess(partition, worker);
         worker.hasFinishedTask = true;
         stage.job.jarHolder = worker;
         if (stage.resultCount == 0) {
             planner.requestEvaluation();
         }
-        if (!worker.isQuarantined) {
+        if (!worker.isQuarantined && verifier.verifyResult(partition, worker, result)) {
             catalog.acceptPartition(partition, result.getPartition(), worker);
         }
     }
@@ -119,34 +128,7 @@ final class WorkerEvents {
         JobRun job = partition.stage.job;
         attempts.removeAttempt(attempt);
         job.addRecomputedMicros(result.getComputeMicros());
-        Failure.Builder failure =
-                result.getFailure().toBuilder().setStageName(partition.stage.plan.getName());
-        outbox.logMessage(
-                job.id,
-                "partition "
-                        + partition.index
-                        + " of "
-                        + partition.stage
-                        + " failed on "
-                        + worker
-                        + ": "
-                        + failure.getMessage());
-        switch (result.getKind()) {
-            case FAILURE_KIND_FATAL ->
-                    progress.failJob(
-                            job, failure.setAttemptCount(partition.userErrorCount + 1).build());
-            case FAILURE_KIND_TASK -> {
-                // A revocation also signals the commands that a task has started.
-                if (!worker.isDraining && ++partition.userErrorCount >= MAX_USER_ERROR_COUNT) {
-                    progress.failJob(
-                            job, failure.setAttemptCount(partition.userErrorCount).build());
-                }
-            }
-            case FAILURE_KIND_WORKER, FAILURE_KIND_CANCELLED, UNRECOGNIZED -> {
-                worker.lastFailure = failure.getMessage();
-                fleet.startBackoff(worker, outbox.getNowMicros());
-            }
-        }
+        failures.recordFailure(partition, worker, result.getKind(), result.getFailure());
     }
 
     void applyTransfer(WorkerState worker, TransferFinished result) {

@@ -29,14 +29,21 @@ final class WorkerLifecycle {
 
     WorkerState addWorker(Registration registration, long leaderEpoch) {
         long workerId = registration.getPeer().getWorkerId();
-        WorkerState previous = fleet.findWorker(workerId);
+        // A crash is no revocation, so the crashed process counts as this one.
+        long previousId =
+                registration.hasCrash()
+                                && fleet.findWorker(workerId) == null
+                                && !lossTimesByWorkerId.containsKey(workerId)
+                        ? registration.getCrash().getPreviousWorkerId()
+                        : workerId;
+        WorkerState previous = fleet.findWorker(previousId);
         if (previous != null) {
             removeWorker(previous);
         }
         WorkerState worker = fleet.addWorker(registration, outbox.getNowMicros());
-        Long lossMicros = lossTimesByWorkerId.remove(workerId);
+        Long lossMicros = lossTimesByWorkerId.remove(previousId);
         if (lossMicros != null) {
-            parts.estimator.retractLoss(workerId);
+            parts.estimator.retractLoss(previousId);
             for (JobRun job : jobsById.values()) {
                 if (job.submittedMicros <= lossMicros) {
                     job.counters.setRevocationCount(
@@ -85,6 +92,12 @@ final class WorkerLifecycle {
         quarantineEndsByWorker.remove(worker);
         parts.accountant.updatePriceSum();
         parts.locations.removeWorker(worker);
+        jobsById.values().forEach(job -> job.standings.remove(worker));
+        for (Attempt attempt : worker.attemptsById.values()) {
+            if (attempt.hasStarted && !worker.isDraining) {
+                parts.failures.recordLoss(attempt.partition);
+            }
+        }
         detachWorker(worker);
         outbox.discardMessage(worker);
     }

@@ -52,11 +52,13 @@ final class WorkerState {
 
     final Replicator.Endpoint copies = new Replicator.Endpoint();
 
-    /** Transient failures since the last success, and the time until which no work is assigned. */
+    /**
+     * Preemptions and failed restores since the last success, and the time until which no work is
+     * assigned.
+     */
     int failureCount;
 
     long backoffEndMicros;
-    String lastFailure = "";
 
     /** What the worker held when its quarantine began. */
     final Set<Partition> quarantinedPartitions = new LinkedHashSet<>();

@@ -1,5 +1,7 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
@@ -16,11 +18,13 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.message.WorkerStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +33,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Drives a scheduler step by step: records commit at once, and tasks finish when a test says so.
@@ -49,6 +54,7 @@ final class ScriptedCluster {
     final List<PartitionKey> deletedKeys = new ArrayList<>();
     final List<LocationUpdate> locationUpdates = new ArrayList<>();
     boolean commitsRecords = true;
+    boolean verifiesDeterminism;
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
     private Scheduler scheduler = createScheduler();
@@ -56,7 +62,7 @@ final class ScriptedCluster {
 
     private Scheduler createScheduler() {
         return new ClusterScheduler(
-                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000_000));
+                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000));
     }
 
     /** Starts a scheduler from the committed records. No worker is registered with it. */
@@ -132,13 +138,22 @@ final class ScriptedCluster {
                 JobSubmitted.newBuilder()
                         .setGraph(graph)
                         .setOptions(JobOptions.newBuilder().setPolicy(policy.getName()));
-        submission.getDefinitionBuilder().setJobId(JOB_ID);
+        submission
+                .getDefinitionBuilder()
+                .setJobId(JOB_ID)
+                .setVerifyDeterminism(verifiesDeterminism);
         commitRecord(MetadataRecord.newBuilder().setJobId(JOB_ID).setJobSubmitted(submission));
     }
 
     /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */
     Lease finishTask(long digest, HeavyBucket... heavyBuckets) {
-        Lease lease = Collections.min(leases, Comparator.comparingInt(Lease::getStageIndex));
+        return finishTask(
+                Collections.min(leases, Comparator.comparingInt(Lease::getStageIndex)),
+                digest,
+                heavyBuckets);
+    }
+
+    Lease finishTask(Lease lease, long digest, HeavyBucket... heavyBuckets) {
         leases.remove(lease);
         PartitionInfo.Builder info =
                 PartitionInfo.newBuilder()
@@ -163,6 +178,41 @@ final class ScriptedCluster {
         deliverEvent(
                 new SchedulerEvent.WorkerReported(
                         workerId, WorkerReport.newBuilder().addEvents(event).build()));
+    }
+
+    void startTask(Lease lease) {
+        reportEvent(
+                lease.workerId(),
+                WorkerEvent.newBuilder().setStartedAttemptId(lease.task().getAttemptId()));
+    }
+
+    void failTask(Lease lease, FailureKind kind, String message) {
+        leases.remove(lease);
+        TaskFailed.Builder failure =
+                TaskFailed.newBuilder()
+                        .setAttemptId(lease.task().getAttemptId())
+                        .setKind(kind)
+                        .setFailure(Failure.newBuilder().setMessage(message));
+        reportEvent(lease.workerId(), WorkerEvent.newBuilder().setTaskFailed(failure));
+    }
+
+    boolean isCommitDecided() {
+        return records.stream().anyMatch(MetadataRecord::hasCommitDecided);
+    }
+
+    Optional<JobReport> findFinalReport() {
+        return records.stream()
+                .filter(MetadataRecord::hasJobEnded)
+                .map(MetadataRecord::getJobEnded)
+                .findFirst();
+    }
+
+    Optional<Failure> findFailure() {
+        return findFinalReport().map(JobReport::getFailure);
+    }
+
+    List<WorkerStatus> createWorkerStatuses() {
+        return scheduler.createWorkerStatuses(nowMicros);
     }
 
     void finishStagesBefore(int stageIndex) {

@@ -56,8 +56,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     worker.getRunningTaskCount() + "/" + worker.getSlotCount(),
                     Formats.formatBytes(worker.getStoredBytes()),
                     Formats.formatSeconds(worker.getAgeSeconds()),
-                    worker.getDraining() ? "draining" : "up");
+                    formatState(worker));
         }
         return table.formatTable();
+    }
+
+    private static String formatState(WorkerStatus worker) {
+        if (!worker.getQuarantineReason().isEmpty()) {
+            return "quarantined: " + worker.getQuarantineReason().lines().findFirst().orElseThrow();
+        }
+        return worker.getDraining() ? "draining" : "up";
     }
 }

@@ -338,7 +338,11 @@ final class SimulatedWorker {
                     .addTasksBuilder()
                     .setAttemptId(attempt.spec.getAttemptId())
                     .setKey(attempt.spec.getKey())
-                    .setInputsFetched(!attempt.needsInputs());
+                    .setInputsFetched(!attempt.needsInputs())
+                    .setSlotMicros(
+                            attempt.phase == TaskAttempt.Phase.COMPUTING
+                                    ? cluster.clock.getNowMicros() - attempt.slotStartMicros
+                                    : 0);
         }
         startedJobs.forEach(job -> registration.addJobIds(job.jobId));
         if (isDraining) {

@@ -270,7 +270,7 @@ final class TaskRunner {
                             } else {
                                 failAttempt(
                                         attempt,
-                                        FailureKind.FAILURE_KIND_WORKER,
+                                        FailureKind.FAILURE_KIND_STORE,
                                         "the object store is unreachable");
                             }
                         });
@@ -306,7 +306,7 @@ final class TaskRunner {
                 new PartitionContent(
                         partition, partition.computeDigest(attemptId), attempt.computeMicros);
         if (!worker.disk.addReplica(content, objectId)) {
-            failAttempt(attempt, FailureKind.FAILURE_KIND_WORKER, "the disk budget is exceeded");
+            failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
             return;
         }
         if (objectId != 0) {

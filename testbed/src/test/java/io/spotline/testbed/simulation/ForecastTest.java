@@ -99,4 +99,26 @@ class ForecastTest {
         assertThat(getReportAt(job, 1000).getForecast().getBillWarning()).isEmpty();
         assertThat(lines).filteredOn(line -> line.contains("bill ratio")).hasSize(2);
     }
+
+    @Test
+    void reportsBillRatioOfBadNightWithinTenPercent() {
+        SimulatedJob baseline =
+                cluster.submitJob(
+                        0, scenario.job(), JobOptions.newBuilder().setPolicy("lineage").build());
+        SimulatedJob job =
+                cluster.submitJob(
+                        500, scenario.job(), JobOptions.newBuilder().setPolicy("lineage").build());
+        for (int index = 0; index < 6; index++) {
+            cluster.scheduleTraceEvent(new TraceEvent(740 + 50 * index, Kind.REVOKE, index, 0));
+            cluster.scheduleTraceEvent(new TraceEvent(750 + 50 * index, Kind.RESTORE, index, 0));
+        }
+
+        JobReport report = getReportAt(job, 10_000);
+
+        double trueRatio =
+                report.getPriceWeightedWorkerSeconds()
+                        / baseline.finalReport.getBilledWorkerSeconds();
+        assertThat(trueRatio).isGreaterThan(1.3);
+        assertThat(report.getForecast().getBillRatio()).isCloseTo(trueRatio, withinPercentage(10));
+    }
 }

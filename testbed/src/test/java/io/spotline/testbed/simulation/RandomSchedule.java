@@ -219,7 +219,7 @@ final class RandomSchedule {
                 worker.tasks.slowdownFactor = 20;
                 cluster.clock.scheduleAfter(durationSeconds, () -> worker.tasks.slowdownFactor = 1);
             }
-            case TRANSIENT_ERROR -> failAttempts(partition, FailureKind.FAILURE_KIND_WORKER, 8);
+            case TRANSIENT_ERROR -> failAttempts(partition, FailureKind.FAILURE_KIND_PREEMPTED, 8);
             case FLAKY_TASK -> failAttempts(partition, FailureKind.FAILURE_KIND_TASK, 1);
             case PERMANENT_ERROR -> {
                 FailureKind kind =

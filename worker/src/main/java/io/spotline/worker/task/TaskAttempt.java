@@ -71,6 +71,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private long computeMicros;
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
+    private volatile long slotStartNanos;
 
     TaskAttempt(TaskServices services, WorkerJob job, TaskSpec spec, Runnable finishListener) {
         this.services = services;
@@ -104,6 +105,10 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                 .setAttemptId(spec.getAttemptId())
                 .setKey(spec.getKey())
                 .setInputsFetched(areInputsFetched)
+                .setSlotMicros(
+                        slotStartNanos == 0
+                                ? 0
+                                : TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - slotStartNanos))
                 .build();
     }
 
@@ -187,6 +192,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     /** The only method that runs off the loop. */
     private void computeInSlot(LoadedJob code, AttemptEnvironment environment) {
         long startNanos = System.nanoTime();
+        slotStartNanos = startNanos;
         loop.postAction(
                 () ->
                         reportEvent(
