@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- An installation: bin/, lib/, the job template and a Maven repository with the API.
+<!-- An installation: bin/, lib/, the job template and a Maven repository with the API and LocalRunner.
      The examples jar is a job jar, so it is not on the class path. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
@@ -36,6 +36,21 @@
       <source>../genomics/pom.xml</source>
       <outputDirectory>maven/io/spotline/spotline-genomics/${project.version}</outputDirectory>
       <destName>spotline-genomics-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../execution/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-execution/${project.version}</outputDirectory>
+      <destName>spotline-execution-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../protocol/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-protocol/${project.version}</outputDirectory>
+      <destName>spotline-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../storage/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-storage/${project.version}</outputDirectory>
+      <destName>spotline-storage-${project.version}.pom</destName>
     </file>
   </files>
   <fileSets>
@@ -74,6 +89,16 @@
         <include>io.spotline:spotline-examples</include>
       </includes>
       <outputFileNameMapping>spotline-examples.jar</outputFileNameMapping>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>maven/io/spotline</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.spotline:spotline-execution</include>
+        <include>io.spotline:spotline-protocol</include>
+        <include>io.spotline:spotline-storage</include>
+      </includes>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -6,6 +6,8 @@ import com.google.gson.JsonObject;
 import io.spotline.storage.LocalFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,7 +16,7 @@ class JobTemplateIT {
     @TempDir private Path directory;
 
     @Test
-    void buildsTemplateAndRunsItUnderRevocation() throws Exception {
+    void buildsAndTestsTemplateAndRunsItUnderRevocation() throws Exception {
         Launcher launcher = new Launcher(directory);
         launcher.checkCommand("new", "my job");
         launcher.runCommand("new", "my job").expectExitCode(3);
@@ -28,6 +30,14 @@ class JobTemplateIT {
                 "my job/pom.xml",
                 "-Dmaven.repo.local=" + repository,
                 "package");
+        assertThat(directory.resolve("my job/target/surefire-reports/com.example.MyJobTest.txt"))
+                .content()
+                .contains("Tests run: 1, Failures: 0, Errors: 0, Skipped: 0");
+        try (JarFile jar = new JarFile(directory.resolve("my job/target/job.jar").toFile())) {
+            assertThat(jar.stream().map(JarEntry::getName).filter(name -> name.endsWith(".class")))
+                    .isNotEmpty()
+                    .allMatch(name -> name.startsWith("com/example/"));
+        }
         Files.writeString(directory.resolve("words.txt"), "b a\tb\n");
         Files.writeString(
                 directory.resolve("trace.csv"),
