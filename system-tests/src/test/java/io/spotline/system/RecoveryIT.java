@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Kills, pauses and corrupts real processes at exact steps of a {@link GatedJob}. */
 class RecoveryIT {
     private static final String MANIFEST_URI = OutputLayout.getManifestUri(TestCluster.OUTPUT_URI);
+    private static final double BILLING_TOLERANCE_SECONDS = 0.01;
 
     private TestCluster cluster;
 
@@ -192,7 +193,12 @@ class RecoveryIT {
         List<Long> attemptCounts = List.of(cluster.countAttempts(0), cluster.countAttempts(1));
 
         cluster.revokeLeader(List.of());
-        cluster.awaitReport(jobId, "a new leader runs it", job -> job.getLeaderChangeCount() > 0);
+        // A worker is billed for the election when it registers with the new leader. The gate
+        // keeps the job from completing on one worker before the other has registered.
+        cluster.awaitReport(
+                jobId,
+                "a new leader has billed both workers for the election",
+                job -> job.getLeaderChangeCount() > 0 && isFleetBilledForWallTime(job));
         cluster.releaseStage(2);
 
         JobReport report = cluster.awaitCorrectOutput(jobId);
@@ -203,8 +209,8 @@ class RecoveryIT {
         assertThat(report.getComputeSeconds()).isGreaterThan(before.getComputeSeconds());
         assertThat(report.getStages(0).getComputeSeconds())
                 .isEqualTo(before.getStages(0).getComputeSeconds());
-        // Both workers were up throughout, and are billed during the election too.
-        assertThat(report.getBilledWorkerSeconds() / report.getWallSeconds()).isBetween(1.9, 2.1);
+        assertThat(report)
+                .matches(RecoveryIT::isFleetBilledForWallTime, "bills both workers throughout");
     }
 
     @Test
@@ -272,6 +278,11 @@ class RecoveryIT {
 
         assertThat(cluster.awaitCorrectOutput(jobId).getRebuiltPartitionCount()).isZero();
         assertThat(cluster.countAttempts(0)).isEqualTo(attemptCount);
+    }
+
+    private static boolean isFleetBilledForWallTime(JobReport job) {
+        double expectedSeconds = TestCluster.WORKER_COUNT * job.getWallSeconds();
+        return Math.abs(job.getBilledWorkerSeconds() - expectedSeconds) < BILLING_TOLERANCE_SECONDS;
     }
 
     private void awaitThreeVoters() throws Exception {

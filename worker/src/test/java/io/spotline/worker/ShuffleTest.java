@@ -8,6 +8,7 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static io.spotline.testsupport.FileFaults.flipBit;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -227,16 +229,16 @@ class ShuffleTest extends TestCluster {
 
     /** Runs a broadcast's consumer on each of {@code readerCount} new workers, all at once. */
     private List<Node> readBroadcast(
-            Node holder,
+            Peer holder,
             PartitionInfo partition,
             List<String> expectedLines,
             int readerCount,
-            long fetchBudgetBytes)
+            UnaryOperator<WorkerConfig.Builder> readerSettings)
             throws Exception {
         List<Node> readers = new ArrayList<>();
         while (readers.size() < readerCount) {
-            readers.add(startNode(config -> config.setFetchBudgetBytes(fetchBudgetBytes)));
-            sendTable(readers.getLast(), List.of(partition), holder.getPeer());
+            readers.add(startNode(readerSettings));
+            sendTable(readers.getLast(), List.of(partition), holder);
         }
         readers.forEach(reader -> leaseTask(reader, createSinkTask(1, 0, 1)));
         for (Node reader : readers) {
@@ -245,14 +247,32 @@ class ShuffleTest extends TestCluster {
         return readers;
     }
 
+    /** A reader that has spilled the slice does not relay it, so the holder serves all readers. */
     @ParameterizedTest(name = "lineCount={0}, fetchBudgetBytes={1}")
-    @CsvSource({"1000, 100000000", "30000, 100000000", "30000, 0"})
-    void spreadsBroadcastOverConcurrentReaders(int lineCount, long fetchBudgetBytes)
-            throws Exception {
+    @CsvSource({"1000, 100000000, 4", "30000, 100000000, 4", "30000, 0, 8"})
+    void spreadsBroadcastOverConcurrentReaders(
+            int lineCount, long fetchBudgetBytes, int expectedCopyCount) throws Exception {
         defineJob(Map.of("input", "unused", "broadcast", "true"));
         Node holder = startNode();
         List<String> lines = generateLines(1, lineCount);
-        readBroadcast(holder, runSourceTask(holder, 0, lines), lines, 8, fetchBudgetBytes);
+        PartitionInfo partition = runSourceTask(holder, 0, lines);
+        int readerCount = 8;
+
+        try (CountingProxy proxy = new CountingProxy(holder.getPeer(), readerCount)) {
+            // The handshake without TLS covers the socket addresses, so it does not pass a proxy.
+            readBroadcast(
+                    proxy.getPeer(),
+                    partition,
+                    lines,
+                    readerCount,
+                    config ->
+                            config.setLoopbackTlsEnabled(true)
+                                    .setFetchBudgetBytes(fetchBudgetBytes));
+
+            assertThat((double) proxy.getResponseBytes() / partition.getRawBytes())
+                    .as("copies of the partition that its holder has sent")
+                    .isCloseTo(expectedCopyCount, within(0.4));
+        }
     }
 
     @ParameterizedTest(name = "areRelaysDead={0}")
@@ -261,7 +281,9 @@ class ShuffleTest extends TestCluster {
         defineJob(Map.of("input", "unused", "broadcast", "true"));
         Node holder = startNode();
         PartitionInfo partition = runSourceTask(holder, 0, LINES);
-        for (Node relay : readBroadcast(holder, partition, LINES, 4, 100_000_000)) {
+        UnaryOperator<WorkerConfig.Builder> settings =
+                config -> config.setFetchBudgetBytes(100_000_000);
+        for (Node relay : readBroadcast(holder.getPeer(), partition, LINES, 4, settings)) {
             if (areRelaysDead) {
                 relay.worker().close();
             } else {
@@ -269,7 +291,7 @@ class ShuffleTest extends TestCluster {
                         .sendMessage(LeaderMessage.newBuilder().addReleasedInputs(SOURCE_STAGE));
             }
         }
-        readBroadcast(holder, partition, LINES, 1, 100_000_000);
+        readBroadcast(holder.getPeer(), partition, LINES, 1, settings);
     }
 
     @Test
