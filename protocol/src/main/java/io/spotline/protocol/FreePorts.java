@@ -40,6 +40,17 @@ public final class FreePorts {
                         .formatted(portCount, MIN_PORT, MIN_EPHEMERAL_PORT));
     }
 
+    /** Throws a {@link BindException} that names the first port that a server could not bind. */
+    public static void checkUnused(int firstPort, int portCount) throws IOException {
+        for (int port = firstPort; port < firstPort + portCount; port++) {
+            try {
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+            } catch (BindException e) {
+                throw new BindException("port " + port + " cannot be bound: " + e.getMessage());
+            }
+        }
+    }
+
     /** Reserves all ports of the range, or none if one is reserved or in use. */
     static synchronized boolean tryReservePorts(int firstPort, int portCount) throws IOException {
         List<DatagramSocket> locks = new ArrayList<>();
@@ -48,9 +59,7 @@ public final class FreePorts {
             for (int port = firstPort; port < firstPort + portCount; port++) {
                 locks.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
             }
-            for (int port = firstPort; port < firstPort + portCount; port++) {
-                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-            }
+            checkUnused(firstPort, portCount);
         } catch (BindException _) {
             locks.forEach(DatagramSocket::close);
             return false;

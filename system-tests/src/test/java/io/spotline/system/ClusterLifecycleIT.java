@@ -8,11 +8,15 @@ import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.examples.WordCount;
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.FreePorts;
 import io.spotline.storage.LocalFiles;
 import io.spotline.system.Launcher.RunningCommand;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SleepingJob;
 import io.spotline.testsupport.Conditions;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +46,8 @@ class ClusterLifecycleIT {
     @Test
     void keepsJobsAndStoreAcrossRestart() throws Exception {
         launcher.runCommand("jobs").expectExitCode(5);
-        launcher.checkCommand("cluster", "up", "--workers=1");
+        // This process keeps the ports reserved while the cluster is down.
+        launcher.checkCommand("cluster", "up", "--workers=1", "--port=" + reservePorts());
         launcher.runCommand("cluster", "up").expectExitCode(3);
         Files.writeString(directory.resolve("words.txt"), "b a b\n");
         launcher.checkCommand("put", "words.txt", "s3://spotline/input");
@@ -66,6 +71,46 @@ class ClusterLifecycleIT {
         launcher.checkCommand("get", jobId, "output");
         assertThat(TestFiles.concatenateParts(directory.resolve("output")))
                 .isEqualTo("b\t2\na\t1\n");
+    }
+
+    @Test
+    void listensOnRequestedPortsAndKeepsThem() throws Exception {
+        int port = reservePorts();
+
+        assertThat(launcher.checkCommand("cluster", "up", "--workers=0", "--port=" + port).output())
+                .contains(
+                        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+                                .formatted(port, port + 3, port + 6),
+                        "s3://spotline at http://127.0.0.1:" + (port + 9));
+        launcher.checkCommand(
+                "jobs", "--coordinators=127.0.0.1:" + port, "--credentials=cluster/credentials");
+
+        launcher.checkCommand("cluster", "down");
+        assertThat(
+                        launcher.runCommand("cluster", "up", "--port=" + (port + 1))
+                                .expectExitCode(2)
+                                .errors())
+                .contains("has --port=" + port);
+        launcher.checkCommand("cluster", "up", "--workers=0", "--port=" + port);
+    }
+
+    @Test
+    void refusesPortThatIsInUseOrOutOfRange() throws Exception {
+        int port = reservePorts();
+        try (var server = new ServerSocket(port + 4, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(
+                            launcher.runCommand("cluster", "up", "--port=" + port)
+                                    .expectExitCode(3)
+                                    .errors())
+                    .contains("port " + server.getLocalPort() + " cannot be bound");
+        }
+        for (String option : List.of("--port=0", "--port=65527")) {
+            assertThat(launcher.runCommand("cluster", "up", option).expectExitCode(2).errors())
+                    .contains(option + " must be from 1 to 65526");
+        }
+
+        // A refusal leaves nothing that prevents the next start.
+        launcher.checkCommand("cluster", "up", "--workers=0", "--coordinator-count=1");
     }
 
     @Test
@@ -154,7 +199,7 @@ class ClusterLifecycleIT {
 
     @Test
     void chaosKeepsTheQuorumWhenTheTimeScaleCompressesLeaderKills() throws Exception {
-        launcher.checkCommand("cluster", "up", "--workers=0");
+        launcher.checkCommand("cluster", "up", "--workers=0", "--port=" + reservePorts());
         Files.writeString(
                 directory.resolve("trace.csv"),
                 "time_s,event,target,value\n0,kill_leader,,300\n3600,kill_leader,,300\n");
@@ -169,7 +214,7 @@ class ClusterLifecycleIT {
 
     @Test
     void chaosRecoversTheGroupAfterOverlappingLeaderKills() throws Exception {
-        launcher.checkCommand("cluster", "up", "--workers=0");
+        launcher.checkCommand("cluster", "up", "--workers=0", "--port=" + reservePorts());
         Files.writeString(
                 directory.resolve("trace.csv"),
                 "time_s,event,target,value\n0,kill_leader,,10\n1,kill_leader,,10\n2,kill_leader,,10\n20,kill_leader,,1\n");
@@ -238,5 +283,10 @@ class ClusterLifecycleIT {
         assertThat(result.expectExitCode(8).errors()).contains("worker-0", "'lots' is not a size");
         LocalCluster cluster = LocalCluster.attachCluster(directory.resolve("cluster"));
         assertThat(cluster.getProcesses().listRunningNames()).isEmpty();
+    }
+
+    /** Returns the first of the ports for three coordinators and a store. */
+    private static int reservePorts() throws Exception {
+        return FreePorts.findPorts(3 * CoordinatorAddress.PORT_COUNT + 1);
     }
 }

@@ -17,6 +17,7 @@ public final class ClusterConfig {
     int coordinatorCount = 3;
     int firstSlot;
     int workerCount;
+    @Nullable Integer firstPort;
     @Nullable String storeUri;
     boolean usesDirectoryStore;
     @Nullable RemoteGroup remoteGroup;
@@ -47,6 +48,12 @@ public final class ClusterConfig {
     public ClusterConfig setWorkerSlots(int firstSlot, int workerCount) {
         this.firstSlot = firstSlot;
         this.workerCount = workerCount;
+        return this;
+    }
+
+    /** Gives the coordinators consecutive ports from {@code port}, and the store the next one. */
+    public ClusterConfig setFirstPort(int port) {
+        firstPort = port;
         return this;
     }
 

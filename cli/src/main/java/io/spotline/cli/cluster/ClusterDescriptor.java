@@ -3,11 +3,14 @@ package io.spotline.cli.cluster;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.S3Config;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +44,7 @@ record ClusterDescriptor(
     static final String FILE_NAME = "cluster.json";
 
     private static final int VERSION = 1;
+    private static final int MAX_PORT = 65_535;
     private static final String LOOPBACK_HOST = "127.0.0.1";
     private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
 
@@ -63,9 +67,10 @@ record ClusterDescriptor(
             addresses.addAll(remoteGroup.addresses());
         } else {
             int portCount = config.coordinatorCount * CoordinatorAddress.PORT_COUNT;
-            int storePort = FreePorts.findPorts(1 + portCount);
-            for (int offset = 1; offset <= portCount; offset += CoordinatorAddress.PORT_COUNT) {
-                addresses.add(new CoordinatorAddress(LOOPBACK_HOST, storePort + offset));
+            int firstPort = chooseFirstPort(directory, config, portCount + 1, previous);
+            int storePort = firstPort + portCount;
+            for (int port = firstPort; port < storePort; port += CoordinatorAddress.PORT_COUNT) {
+                addresses.add(new CoordinatorAddress(LOOPBACK_HOST, port));
             }
             if (config.usesDirectoryStore) {
                 storeUri = StorageUris.formatFileUri(directory.resolve("store"));
@@ -103,6 +108,46 @@ record ClusterDescriptor(
                 List.copyOf(config.workerArguments),
                 List.copyOf(config.workerJvmOptions),
                 new TreeMap<>(config.environment));
+    }
+
+    private static int chooseFirstPort(
+            Path directory,
+            ClusterConfig config,
+            int portCount,
+            @Nullable ClusterDescriptor previous)
+            throws IOException {
+        Integer requestedPort = config.firstPort;
+        if (previous != null) {
+            int previousPort = previous.coordinatorAddresses.getFirst().port();
+            if (requestedPort != null && requestedPort != previousPort) {
+                throw new IllegalArgumentException(
+                        ("the cluster in %s has --port=%d; keep it, or delete the cluster with"
+                                        + " 'spotline cluster down --delete'")
+                                .formatted(directory, previousPort));
+            }
+            return previousPort;
+        }
+        if (requestedPort == null) {
+            return FreePorts.findPorts(portCount);
+        }
+        int maxFirstPort = MAX_PORT + 1 - portCount;
+        if (requestedPort < 1 || requestedPort > maxFirstPort) {
+            throw new IllegalArgumentException(
+                    "--port=%d must be from 1 to %d".formatted(requestedPort, maxFirstPort));
+        }
+        try {
+            FreePorts.checkUnused(requestedPort, portCount);
+        } catch (BindException e) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "--port=%d needs the ports %d to %d, but %s"
+                            .formatted(
+                                    requestedPort,
+                                    requestedPort,
+                                    requestedPort + portCount - 1,
+                                    e.getMessage()));
+        }
+        return requestedPort;
     }
 
     static ClusterDescriptor readDescriptor(Path directory) throws IOException {

@@ -41,6 +41,14 @@ final class ClusterUpCommand implements Callable<Integer> {
     private int coordinatorCount = 3;
 
     @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description =
+                    "The port of the web page and the first coordinator. Each coordinator takes 3"
+                            + " consecutive ports, and the store the next. Default: unused ones.")
+    private @Nullable Integer port;
+
+    @Option(
             names = "--min-workers",
             paramLabel = "N",
             converter = Converters.PositiveCount.class,
@@ -92,6 +100,9 @@ final class ClusterUpCommand implements Callable<Integer> {
             }
             config.addCoordinatorArgument("--autoscale=" + count)
                     .addCoordinatorArgument("--worker-startup-time=" + LOCAL_WORKER_STARTUP_TIME);
+        }
+        if (port != null) {
+            config.setFirstPort(port);
         }
         if (store != null) {
             config.setStoreUri(StorageUris.resolveUri(store, Path.of("")));
