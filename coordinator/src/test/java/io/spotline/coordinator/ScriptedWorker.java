@@ -3,6 +3,7 @@ package io.spotline.coordinator;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
@@ -61,6 +62,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
         return Registration.newBuilder()
                 .setPeer(Peer.newBuilder().setWorkerId(workerId).setHost("127.0.0.1").setPort(1))
                 .setSlotCount(2)
+                .setRelease(Releases.CURRENT)
                 .setDiskBudgetBytes(1 << 30);
     }
 

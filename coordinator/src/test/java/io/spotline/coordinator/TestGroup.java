@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.ApiError;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -264,6 +265,7 @@ public final class TestGroup implements AutoCloseable {
                 .setIdempotencyKey("key of " + outputPath)
                 .setJarSha256(sha256)
                 .setClassName(CLASS_NAME)
+                .setRelease(Releases.CURRENT)
                 .setGraph(StageGraph.newBuilder().addStages(sink))
                 .setOutputUri(StorageUris.formatFileUri(directory.resolve(outputPath)));
     }

@@ -106,6 +106,7 @@ final class JobReports {
                 .setWorkerId(Identifiers.formatId(worker.id))
                 .setAddress(worker.peer.getHost() + ":" + worker.peer.getPort())
                 .setPool(worker.pool)
+                .setRelease(worker.release)
                 .setSlotCount(worker.slotCount)
                 .setRunningTaskCount(Math.min(worker.load, worker.slotCount))
                 .setStoredBytes((double) worker.storedBytes)

@@ -3,6 +3,7 @@ package io.spotline.scheduler;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Release;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,6 +14,7 @@ final class WorkerState {
     final long id;
     final Peer peer;
     final String pool;
+    final Release release;
     final int slotCount;
     final long diskBudgetBytes;
     final long startMicros;
@@ -69,6 +71,7 @@ final class WorkerState {
         this.id = registration.getPeer().getWorkerId();
         this.peer = registration.getPeer();
         this.pool = registration.getPool();
+        this.release = registration.getRelease();
         this.slotCount = Math.max(1, registration.getSlotCount());
         this.diskBudgetBytes =
                 registration.getDiskBudgetBytes() > 0

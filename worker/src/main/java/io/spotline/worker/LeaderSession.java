@@ -1,8 +1,10 @@
 package io.spotline.worker;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerMessage;
@@ -18,7 +20,9 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +57,7 @@ final class LeaderSession implements EventSink {
     private final List<InetSocketAddress> addresses;
     private final StandbyConnections connections;
     private final List<WorkerEvent> pendingEvents = new ArrayList<>();
+    private final Set<ControlConnection<WorkerMessage>> refusedConnections = new HashSet<>();
     private @Nullable ControlConnection<WorkerMessage> registeredConnection;
     private boolean hasLeader;
     private long invitationEpoch;
@@ -145,6 +150,7 @@ final class LeaderSession implements EventSink {
                 WorkerMessage.newBuilder()
                         .setRegistration(
                                 owner.createRegistration(completedStages)
+                                        .setRelease(Releases.CURRENT)
                                         .setLeaderEpoch(highestEpoch)
                                         .setResolvedPosition(resolvedPosition))
                         .build());
@@ -155,12 +161,29 @@ final class LeaderSession implements EventSink {
             InetSocketAddress address,
             ControlConnection<WorkerMessage> connection,
             LeaderMessage message) {
-        if (message.getInvitationEpoch() > 0) {
+        boolean isInvitation = message.getInvitationEpoch() > 0;
+        if ((isInvitation || message.hasRelease())
+                && !Releases.isCompatible(message.getRelease())) {
+            refuseCoordinator(address, connection, message.getRelease());
+        } else if (isInvitation) {
             handleInvitation(connection, message);
         } else if (message.hasNotLeader()) {
             followHint(message.getNotLeader().getLeaderAddress());
         } else if (connection.equals(registeredConnection)) {
             handleLeaderMessage(address, message);
+        }
+    }
+
+    /** The worker keeps running, and registers once the coordinators have its protocol version. */
+    private void refuseCoordinator(
+            InetSocketAddress address,
+            ControlConnection<WorkerMessage> connection,
+            Release release) {
+        if (refusedConnections.add(connection)) {
+            LOG.error(
+                    "Cannot register with {}: {}",
+                    Addresses.formatAddress(address),
+                    Releases.formatMismatch("the coordinator", release, "this worker"));
         }
     }
 
@@ -233,6 +256,7 @@ final class LeaderSession implements EventSink {
 
         private void handleClose(
                 ControlConnection<WorkerMessage> connection, @Nullable Throwable cause) {
+            refusedConnections.remove(connection);
             boolean isRegistered = connection.equals(registeredConnection);
             if (isRegistered && hasLeader) {
                 LOG.info("Lost the leader: {}", cause == null ? "closed" : cause.toString());

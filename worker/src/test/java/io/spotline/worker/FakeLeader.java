@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.WorkerEvent;
@@ -31,7 +32,7 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
 
     /** By default no worker declines, so that tests choose the epoch in their reply. */
     private volatile LeaderMessage standbyReply =
-            LeaderMessage.newBuilder().setInvitationEpoch(100).build();
+            LeaderMessage.newBuilder().setInvitationEpoch(100).setRelease(Releases.CURRENT).build();
 
     /** One connection of one worker. */
     record Session(
@@ -72,7 +73,7 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
     }
 
     void setStandbyReply(LeaderMessage.Builder reply) {
-        standbyReply = reply.build();
+        standbyReply = reply.setRelease(Releases.CURRENT).build();
     }
 
     ControlConnection<LeaderMessage> awaitStandby() throws InterruptedException {

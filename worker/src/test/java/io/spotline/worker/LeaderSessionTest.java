@@ -4,11 +4,13 @@ import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.NOTICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.NotLeader;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.StageInventory;
 import io.spotline.protocol.message.StatePosition;
@@ -56,11 +58,40 @@ class LeaderSessionTest extends TestCluster {
             Session former = leader.acceptRegistration(5);
 
             follower.awaitStandby()
-                    .sendMessage(LeaderMessage.newBuilder().setInvitationEpoch(6).build());
+                    .sendMessage(
+                            LeaderMessage.newBuilder()
+                                    .setInvitationEpoch(6)
+                                    .setRelease(Releases.CURRENT)
+                                    .build());
 
             follower.acceptRegistration(6);
             assertThat(former.isClosed().get()).isTrue();
         }
+    }
+
+    @Test
+    void declinesInvitationsWithAnotherProtocolVersion() throws Exception {
+        leader.setStandbyReply(
+                LeaderMessage.newBuilder().setNotLeader(NotLeader.getDefaultInstance()));
+        startWorker(configureWorker(leader.getAddress()).buildConfig());
+        var connection = leader.awaitStandby();
+        LeaderMessage.Builder invitation = LeaderMessage.newBuilder().setInvitationEpoch(1);
+        LeaderMessage commands = LeaderMessage.newBuilder().setLeaderEpoch(9).build();
+        Release laterRelease =
+                Release.newBuilder().setProtocolVersion(Releases.PROTOCOL_VERSION + 1).build();
+
+        connection.sendMessage(invitation.build());
+        connection.sendMessage(commands);
+        connection.sendMessage(invitation.setRelease(laterRelease).build());
+        connection.sendMessage(commands);
+        connection.sendMessage(invitation.setRelease(Releases.CURRENT).build());
+        Session first = leader.acceptRegistration(1);
+        first.connection().close();
+        leader.setStandbyReply(LeaderMessage.newBuilder().setInvitationEpoch(10));
+
+        // A worker that had accepted the commands would report their epoch.
+        assertThat(leader.awaitRegistration().registration().getLeaderEpoch()).isLessThan(9);
+        assertThat(first.registration().getRelease()).isEqualTo(Releases.CURRENT);
     }
 
     @Test

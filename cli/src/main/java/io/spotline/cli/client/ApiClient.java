@@ -7,11 +7,13 @@ import io.spotline.cli.ExitCode;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.JobList;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.security.Credentials;
@@ -50,7 +52,25 @@ public final class ApiClient implements AutoCloseable {
 
     /** The request's jar must have been uploaded. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
-        return parseReply(sendMessage("POST", "/v1/jobs", request), JobReport.newBuilder()).build();
+        try {
+            return parseReply(sendMessage("POST", "/v1/jobs", request), JobReport.newBuilder())
+                    .build();
+        } catch (CommandException e) {
+            if (e.getExitCode() == ExitCode.REFUSED) {
+                checkLeaderRelease();
+            }
+            throw e;
+        }
+    }
+
+    /** A leader of an earlier release reports only the first field that it does not know. */
+    private void checkLeaderRelease() throws IOException, InterruptedException {
+        Release release = getClusterStatus().getRelease();
+        if (!Releases.isCompatible(release)) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    Releases.formatMismatch("the leader", release, "this client"));
+        }
     }
 
     public JobReport getJob(String jobId) throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.Stage;
@@ -62,6 +63,7 @@ public record JobSubmission(Path jar, SubmitRequest request) {
                         .setGraph(graph)
                         .setOutputUri(StorageUris.resolveUri(output, workingDirectory))
                         .setOptions(options)
+                        .setRelease(Releases.CURRENT)
                         .build());
     }
 

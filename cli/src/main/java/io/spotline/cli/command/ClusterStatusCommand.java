@@ -47,7 +47,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
     private static String formatWorkers(ClusterStatus status) {
         Table table =
-                new Table().addRow("WORKER", "ADDRESS", "POOL", "TASKS", "STORED", "AGE", "STATE");
+                new Table()
+                        .addRow(
+                                "WORKER", "ADDRESS", "POOL", "TASKS", "STORED", "AGE", "RELEASE",
+                                "STATE");
         for (WorkerStatus worker : status.getWorkersList()) {
             table.addRow(
                     worker.getWorkerId(),
@@ -56,6 +59,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                     worker.getRunningTaskCount() + "/" + worker.getSlotCount(),
                     Formats.formatBytes(worker.getStoredBytes()),
                     Formats.formatSeconds(worker.getAgeSeconds()),
+                    worker.getRelease().getName(),
                     formatState(worker));
         }
         return table.formatTable();

@@ -3,6 +3,7 @@ package io.spotline.cli.command;
 import io.spotline.cli.demo.DemoCommand;
 import io.spotline.cli.simulate.SimulateCommand;
 import io.spotline.cli.simulate.SimulateSweepCommand;
+import io.spotline.protocol.Releases;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,7 +71,7 @@ public final class SpotlineCommand {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"spotline " + getClass().getPackage().getImplementationVersion()};
+            return new String[] {"spotline " + Releases.CURRENT.getName()};
         }
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -10,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
@@ -81,6 +83,26 @@ class ApiClientTest {
         }
 
         assertThat(bodies).hasSize(2).allMatch(body -> body.contains("key-1"));
+    }
+
+    @Test
+    void namesBothReleasesWhenAnEarlierLeaderRefusesTheSubmission() throws Exception {
+        CoordinatorAddress leader =
+                startServer(
+                        exchange -> {
+                            if (exchange.getRequestMethod().equals("POST")) {
+                                sendReply(exchange, 400, "{\"message\": \"Cannot find field\"}");
+                            } else {
+                                sendReply(exchange, 200, "{\"leader_id\": \"c0\"}");
+                            }
+                        });
+
+        try (ApiClient client = new ApiClient(List.of(leader), credentials, RETRY_TIMEOUT)) {
+            assertThatThrownBy(() -> client.submitJob(SubmitRequest.getDefaultInstance()))
+                    .hasMessageContainingAll(
+                            "the leader has release 0.1.0",
+                            "this client has release " + Releases.CURRENT.getName());
+        }
     }
 
     @Test

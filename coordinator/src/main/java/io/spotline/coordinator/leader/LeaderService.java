@@ -6,6 +6,7 @@ import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobList;
@@ -191,6 +192,7 @@ public final class LeaderService {
                                 (scheduler, _) -> scheduler.getUsableWorkerCount(), 0))
                 .setStoreReachable(leader.isStoreReachable())
                 .setStoreUri(context.layout().storeUri())
+                .setRelease(Releases.CURRENT)
                 .build();
     }
 

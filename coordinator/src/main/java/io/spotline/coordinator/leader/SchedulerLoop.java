@@ -3,6 +3,7 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.Inventories;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
@@ -80,6 +81,7 @@ final class SchedulerLoop {
         invitation =
                 LeaderMessage.newBuilder()
                         .setInvitationEpoch(config.leaderEpoch())
+                        .setRelease(Releases.CURRENT)
                         .addAllCompletedStages(Inventories.listCompletedStages(records))
                         .build();
     }

@@ -2,9 +2,11 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.NotLeader;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
@@ -14,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Binds registered workers to the current scheduler, and keeps the others on standby. A new
- * scheduler invites those, and learns which workers have exited while they were on standby.
+ * scheduler invites those, and learns which workers have exited while they were on standby. A
+ * process with another protocol version is neither invited nor registered.
  */
 public final class WorkerEndpoint implements ControlListener<WorkerMessage, LeaderMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerEndpoint.class);
@@ -36,6 +40,8 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     private final Map<ControlConnection<LeaderMessage>, Long> standbyWorkerIdsByConnection =
             new LinkedHashMap<>();
     private final SequencedSet<Long> exitedWorkerIds = new LinkedHashSet<>();
+    private final Set<ControlConnection<LeaderMessage>> refusedConnections =
+            ConcurrentHashMap.newKeySet();
     private @Nullable SchedulerLoop currentLoop;
 
     public WorkerEndpoint(Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier) {
@@ -58,13 +64,43 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         Session session = sessions.get(connection);
         if (session == null) {
             if (message.hasRegistration()) {
-                openSession(connection, message.getRegistration());
+                if (checkRelease(
+                        connection, "the worker", message.getRegistration().getRelease())) {
+                    openSession(connection, message.getRegistration());
+                }
             } else if (message.hasStandby()) {
-                addStandby(connection, message.getStandby().getWorkerId());
+                long workerId = message.getStandby().getWorkerId();
+                String role = workerId == 0 ? "another coordinator" : "the worker";
+                if (checkRelease(connection, role, message.getStandby().getRelease())) {
+                    addStandby(connection, workerId);
+                }
             }
         } else if (message.getReport().getEventsCount() > 0) {
             session.loop().postReport(connection, session.workerId(), message.getReport());
         }
+    }
+
+    /**
+     * Returns whether {@code release} is compatible. A refused connection stays open, so that each
+     * end logs the refusal once, and not at each reconnection.
+     */
+    private boolean checkRelease(
+            ControlConnection<LeaderMessage> connection, String role, Release release) {
+        if (Releases.isCompatible(release)) {
+            return true;
+        }
+        if (refusedConnections.add(connection)) {
+            String reason = Releases.formatMismatch(role, release, "the coordinator");
+            LOG.error("refusing {}: {}", connection.getRemoteAddress(), reason);
+            // Release 0.1.0 ignores the release field, but logs a leader address that is invalid.
+            String hint = release.getProtocolVersion() == 0 ? reason : "";
+            connection.sendMessage(
+                    LeaderMessage.newBuilder()
+                            .setNotLeader(NotLeader.newBuilder().setLeaderAddress(hint))
+                            .setRelease(Releases.CURRENT)
+                            .build());
+        }
+        return false;
     }
 
     private synchronized void addStandby(
@@ -133,6 +169,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
 
     @Override
     public void onClosed(ControlConnection<LeaderMessage> connection, @Nullable Throwable cause) {
+        refusedConnections.remove(connection);
         Session session = sessions.remove(connection);
         if (session == null) {
             removeStandby(connection, cause);

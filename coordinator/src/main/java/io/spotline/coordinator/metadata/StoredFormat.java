@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.StoredEnvelope;
 import java.util.zip.CRC32C;
 
 /** Adds a format version and a checksum to everything that a coordinator stores. */
 public final class StoredFormat {
-    static final int FORMAT_VERSION = 1;
+    /** A coordinator refuses a later version, so it never leads a job that a later one has led. */
+    static final int FORMAT_VERSION = Releases.PROTOCOL_VERSION;
 
     private StoredFormat() {}
 

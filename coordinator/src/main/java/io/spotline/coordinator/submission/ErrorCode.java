@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The values of {@code ApiError.code}, with their HTTP statuses. */
 public enum ErrorCode {
     INVALID_REQUEST(400),
+    INCOMPATIBLE_RELEASE(400),
     INVALID_GRAPH(400),
     UNKNOWN_POLICY(400),
     BAD_JAR(400),

@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.source.SplitPlanner;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
@@ -40,6 +41,10 @@ public final class SubmissionPlanner {
     /** Makes the checks that need no I/O, and returns the submission without pinned inputs. */
     public JobSubmitted createSubmission(SubmitRequest request, long jobId)
             throws RequestRefusedException {
+        if (!Releases.isCompatible(request.getRelease())) {
+            throw ErrorCode.INCOMPATIBLE_RELEASE.createException(
+                    Releases.formatMismatch("the client", request.getRelease(), "the leader"));
+        }
         SizeLimits.checkLimit(
                 "the length of name", request.getName().length(), SizeLimits.MAX_NAME_LENGTH);
         SizeLimits.checkLimit(

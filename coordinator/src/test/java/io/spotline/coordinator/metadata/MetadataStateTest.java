@@ -240,7 +240,8 @@ class MetadataStateTest {
         bytes[bytes.length - 1] ^= 1;
 
         assertThatThrownBy(() -> StoredFormat.decodeMessage(newer, StateImage.parser(), "snapshot"))
-                .hasMessageContaining("snapshot has format version 2");
+                .hasMessageContaining(
+                        "snapshot has format version " + (StoredFormat.FORMAT_VERSION + 1));
         assertThatThrownBy(() -> StoredFormat.decodeMessage(bytes, StateImage.parser(), "snapshot"))
                 .hasMessageContaining("snapshot is corrupt");
     }

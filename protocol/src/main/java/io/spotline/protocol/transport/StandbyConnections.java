@@ -1,5 +1,6 @@
 package io.spotline.protocol.transport;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Standby;
 import io.spotline.protocol.message.WorkerMessage;
@@ -44,7 +45,10 @@ public final class StandbyConnections {
         this.listenerFactory = listenerFactory;
         standbyMessage =
                 WorkerMessage.newBuilder()
-                        .setStandby(Standby.newBuilder().setWorkerId(workerId))
+                        .setStandby(
+                                Standby.newBuilder()
+                                        .setWorkerId(workerId)
+                                        .setRelease(Releases.CURRENT))
                         .build();
     }
 

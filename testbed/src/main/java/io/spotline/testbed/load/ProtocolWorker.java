@@ -1,6 +1,7 @@
 package io.spotline.testbed.load;
 
 import io.spotline.protocol.Inventories;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobStart;
@@ -98,6 +99,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
                         .setPeer(Peer.newBuilder().setWorkerId(workerId).setHost("worker.invalid"))
                         .setPool(String.valueOf(workerId % Trace.POOL_COUNT))
                         .setSlotCount(1)
+                        .setRelease(Releases.CURRENT)
                         .setDiskBudgetBytes(1L << 40)
                         .setLeaderEpoch(leaderEpoch)
                         .addAllJobIds(jobsById.keySet());
