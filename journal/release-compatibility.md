@@ -1,0 +1,27 @@
+# Compatibility between releases
+
+## Problem
+
+Stored data of 0.1.0 must open in every later release, and its unfinished jobs must give the same bytes, while layouts and formats
+change. No test read anything that an earlier build had written. No protocol had a version, so workers of two releases could share a job.
+
+## Fixtures
+
+`system-tests/src/test/resources/release-0.1.0/` holds the disks of a killed 0.1.0 cluster (372 KB), and their generator.
+
+| Obstacle | Rejected | Chosen |
+| --- | --- | --- |
+| The Raft storage fixes the coordinator's address | A fixed loopback port, which parallel tests would share; rewriting Ratis's files | A host name that a hosts file maps to a random loopback address |
+| An ETag of `spotline store` contains the inode number | MinIO, whose ETags are reproducible, because the test would be skipped without it | One test never reads the input again. The other replaces the ETag in the decision log. |
+| A stage must have digests but no checkpoint | A gate in the job with later uploads held. It timed out, because `checkpoint-all` starts no consumer of an unsaved stage. | The store holds one stage's uploads, which stops the job there |
+
+There are two stopped jobs, because a late stop records more digests, and an early one leaves more layouts for the new build to choose.
+With `MIN_TASK_BYTES` halved, both tests that finish the jobs fail.
+
+## Protocol version
+
+One constant is both the protocol version and the coordinators' stored format version. With separate numbers, a 0.1.0 coordinator
+could win an election and continue a 0.2.0 job with 0.1.0 workers. The price is that a change of version needs a restart of all
+coordinators, and allows no downgrade.
+
+The version of a submission is a field of its body, not a header: a 0.1.0 leader ignores unknown headers, but refuses unknown fields.
