@@ -2,6 +2,8 @@ package io.spotline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Locale;
+
 /**
  * The fields of the current row of a table. Indexes start at 0; error messages count columns from
  * 1. A field that cannot be parsed causes a {@link MalformedRecordException}.
@@ -32,14 +34,22 @@ public abstract class Fields {
         return value;
     }
 
-    /** Parses a number with a decimal point and an optional exponent, NaN or Infinity. */
+    /**
+     * Parses a number with a decimal point and an optional exponent, or {@code NaN}, {@code Inf} or
+     * {@code Infinity} in any case.
+     */
     public double parseDouble(int index) {
         String text = decodeString(index).strip();
         double value;
         try {
             value = Double.parseDouble(text);
         } catch (NumberFormatException exception) {
-            throw createException(index, "a number such as -1234.5");
+            return switch (text.toLowerCase(Locale.ROOT)) {
+                case "nan", "+nan", "-nan" -> Double.NaN;
+                case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+                case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+                default -> throw createException(index, "a number such as -1234.5");
+            };
         }
         // Double.parseDouble also accepts Java's type suffixes, as in "5d".
         if ("dDfF".indexOf(text.charAt(text.length() - 1)) >= 0) {

@@ -1,6 +1,7 @@
 package io.spotline.api;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * The part of an input file that one task reads. The splits of a file partition its decompressed
@@ -9,6 +10,11 @@ import java.io.IOException;
 public interface FileSplit {
     /** Returns the file's name without its directory. */
     String getFileName();
+
+    /** Describes the file for an error message, usually by its URI. */
+    default String describeFile() {
+        return getFileName();
+    }
 
     /** Returns whether the split starts at the first byte of the file. */
     boolean isFirst();
@@ -20,6 +26,14 @@ public interface FileSplit {
 
     /** Returns a split that covers the same file, for example to read its header. */
     FileSplit getWholeFile();
+
+    /**
+     * Returns the whole first non-empty file of the same source, so that a format can compare the
+     * headers of all files with one header. Empty for that file itself and for a command's output.
+     */
+    default Optional<FileSplit> findFirstFile() {
+        return Optional.empty();
+    }
 
     /** Opens the decompressed content from the start of the split to the end of the file. */
     SplitInputStream openContent() throws IOException;

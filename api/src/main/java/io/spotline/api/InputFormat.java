@@ -13,6 +13,8 @@ public interface InputFormat<T> {
      * Emits each record that belongs to {@code split}, in file order.
      *
      * @throws MalformedRecordException if the content violates the format
+     * @throws IOException is retried if a stream of {@code split} has failed, and otherwise fails
+     *     the job like a {@link MalformedRecordException}
      */
     void readRecords(FileSplit split, Emitter<T> output) throws IOException;
 }

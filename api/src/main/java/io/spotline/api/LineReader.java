@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ public final class LineReader implements Closeable {
     private static final byte LINE_FEED = '\n';
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
+    private final FileSplit split;
     private final SplitInputStream input;
     private final boolean isFirstSplit;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
@@ -40,18 +42,25 @@ public final class LineReader implements Closeable {
     private long lineOffset;
     private long lineNumber;
     private long splitLength;
+    private boolean isFileStartChecked;
 
-    private LineReader(SplitInputStream input, boolean isFirstSplit) {
-        this.input = input;
-        this.isFirstSplit = isFirstSplit;
+    private LineReader(FileSplit split) throws IOException {
+        this.split = split;
+        this.input = split.openContent();
+        this.isFirstSplit = split.isFirst();
+        this.isFileStartChecked = isFirstSplit;
         this.splitLength = input.getSplitLength();
     }
 
-    /** Returns a reader that is positioned before the first line of {@code split}. */
+    /**
+     * Returns a reader that is positioned before the first line of {@code split}. A file that
+     * {@link BinarySignatures} recognizes is a {@link MalformedRecordException}.
+     */
     public static LineReader open(FileSplit split) throws IOException {
-        LineReader reader = new LineReader(split.openContent(), split.isFirst());
+        LineReader reader = new LineReader(split);
         try {
             if (split.isFirst()) {
+                reader.rejectBinaryFile();
                 reader.skipByteOrderMark();
                 reader.rejectCarriageReturnLines();
             } else {
@@ -192,6 +201,17 @@ public final class LineReader implements Closeable {
 
     /** Returns an exception that names the position of the current line and {@code cause}. */
     public MalformedRecordException createException(String cause) {
+        if (!isFileStartChecked) {
+            // Any split of a binary file can fail first, but only its start identifies the format.
+            isFileStartChecked = true;
+            try {
+                open(split.getWholeFile()).close();
+            } catch (MalformedRecordException exception) {
+                return exception;
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
         String location = isFirstSplit ? "line " + lineNumber : input.describeOffset(lineOffset);
         return new MalformedRecordException(location + ": " + cause);
     }
@@ -210,11 +230,17 @@ public final class LineReader implements Closeable {
         position = Math.min(end + 1, limit);
     }
 
-    private void skipByteOrderMark() throws IOException {
+    private void rejectBinaryFile() throws IOException {
+        boolean hasInput = true;
+        while (hasInput && limit < BinarySignatures.PREFIX_BYTES) {
+            hasInput = fillBuffer();
+        }
+        BinarySignatures.rejectBinaryContent(buffer, limit);
+    }
+
+    private void skipByteOrderMark() {
         int length = BYTE_ORDER_MARK.length;
-        limit = input.readNBytes(buffer, 0, length);
-        splitLength = input.getSplitLength();
-        if (Arrays.equals(buffer, 0, limit, BYTE_ORDER_MARK, 0, length)) {
+        if (Arrays.equals(buffer, 0, Math.min(limit, length), BYTE_ORDER_MARK, 0, length)) {
             position = length;
         }
     }

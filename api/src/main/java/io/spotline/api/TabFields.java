@@ -22,8 +22,32 @@ public final class TabFields extends Fields {
 
     /** Splits the current line into at most {@code maxFieldCount} fields; the last has the rest. */
     public int splitLine(int maxFieldCount) {
+        return splitRange(lines.getEnd(), maxFieldCount);
+    }
+
+    /**
+     * Like {@link #splitLine(int)}, for fields that runs of spaces separate. It overwrites the
+     * current line, so that the last field has the rest with tabs as separators.
+     */
+    public int splitLineAtSpaces(int maxFieldCount) {
         byte[] buffer = lines.getBuffer();
-        int end = lines.getEnd();
+        int end = lines.getStart();
+        boolean followsSpace = false;
+        for (int index = lines.getStart(); index < lines.getEnd(); index++) {
+            byte value = buffer[index];
+            if (value != ' ') {
+                if (followsSpace && end > lines.getStart()) {
+                    buffer[end++] = '\t';
+                }
+                buffer[end++] = value;
+            }
+            followsSpace = value == ' ';
+        }
+        return splitRange(end, maxFieldCount);
+    }
+
+    private int splitRange(int end, int maxFieldCount) {
+        byte[] buffer = lines.getBuffer();
         int start = lines.getStart();
         boundaries[0] = start;
         fieldCount = 0;

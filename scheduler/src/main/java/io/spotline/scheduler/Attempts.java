@@ -1,5 +1,6 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -43,6 +44,10 @@ final class Attempts {
                         .setPriority((stage.isCompleted ? REBUILD_PRIORITY : 0) - stage.depth);
         if (stage.plan.hasSource()) {
             spec.addAllSplits(stage.plan.getSource().getTasks(task.index).getSplitsList());
+            SourceTask firstTask = stage.plan.getSource().getTasks(0);
+            if (firstTask.hasFirstObject()) {
+                spec.setFirstObject(firstTask.getFirstObject());
+            }
         }
         locations.subscribeToInputs(worker, stage);
         outbox.getMessage(worker).addTasks(spec);

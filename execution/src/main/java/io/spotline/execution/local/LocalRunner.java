@@ -16,6 +16,7 @@ import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageLayout;
@@ -175,6 +176,10 @@ public final class LocalRunner {
                                     StageLayouts.computeInputRanges(stage, shapes, layout, index));
             if (stage.hasSource()) {
                 task.addAllSplits(stage.getSource().getTasks(index).getSplitsList());
+                SourceTask firstTask = stage.getSource().getTasks(0);
+                if (firstTask.hasFirstObject()) {
+                    task.setFirstObject(firstTask.getFirstObject());
+                }
             }
             Path file = getOutputFile(stage, layout, index);
             tasks.add(() -> runTask(task.build(), inputs, file));

@@ -105,12 +105,17 @@ public final class StageReaders {
 
     private static <T> void readSplits(
             TaskContext task, InputFormat<T> format, Function<String, Emitter<T>> createOutput) {
+        InputSplit firstObject =
+                task.getTask().hasFirstObject() ? task.getTask().getFirstObject() : null;
         for (InputSplit split : task.getTask().getSplitsList()) {
+            if (split.getIndexFile()) {
+                continue;
+            }
             task.checkCancellation();
             task.setSourceUri(split.getUri());
             Emitter<T> output = createOutput.apply(SourceReader.getFileName(split));
             try {
-                SourceReader.readSplit(split, format, task.getEnvironment(), output);
+                SourceReader.readSplit(split, firstObject, format, task.getEnvironment(), output);
             } catch (IOException exception) {
                 task.checkCancellation();
                 throw task.recordIoFailure(exception);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -12,19 +13,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a command. A {@link CommandFailedException} is the command's own failure; an {@link
- * IOException} is a cancellation or a fault of the machine.
+ * One run of a command, as the pipeline {@code cat | command | cat >outputFile}. A {@link
+ * CommandFailedException} is the command's own failure; an {@link IOException} is a cancellation or
+ * a fault of the machine.
+ *
+ * <p>The JDK closes a child's streams when that child exits, although its descendants may still
+ * write. The second {@code cat} instead exits when the last writer has closed the pipe. The first
+ * one exposes the command's input pipe in {@code /proc}, where unread bytes can be counted.
  *
  * <p>A machine that shuts down signals all of the worker's processes, and a command may react by
  * exiting with status 0 and partial output. An idle sentinel process runs beside the command to
  * reveal such a signal, whatever the command's exit status.
  */
 final class CommandProcess implements Closeable {
-    private static final List<String> SENTINEL_ARGUMENTS = List.of("cat");
-    private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(50);
+    /** How long the stdout of a command that has exited may stay open without output. */
+    static final Duration IDLE_OUTPUT_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final String COPY_PROGRAM = "cat";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     // Signals to several processes are not simultaneous, so a failure waits for the sentinel's.
     private static final Duration SIGNAL_TIMEOUT = Duration.ofMillis(200);
     private static final int SIGNAL_STATUS_BASE = 128;
@@ -32,38 +45,75 @@ final class CommandProcess implements Closeable {
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
     private final List<String> arguments;
+    private final Path outputFile;
     private final Path errorFile;
+    private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
     private final Process sentinel;
+    private final Process inputCopier;
     private final Process process;
+    private final Process outputCopier;
     private final OutputStream input;
+    private final FutureTask<@Nullable Void> outcome;
 
     CommandProcess(
             List<String> arguments,
             Path workingDirectory,
             Path outputFile,
             Path errorFile,
-            BooleanSupplier isCancelled) {
+            Duration idleOutputTimeout,
+            BooleanSupplier isCancelled)
+            throws IOException {
         this.arguments = arguments;
+        this.outputFile = outputFile;
         this.errorFile = errorFile;
+        this.idleOutputTimeout = idleOutputTimeout;
         this.isCancelled = isCancelled;
         ProcessBuilder builder =
                 new ProcessBuilder(arguments)
                         .directory(workingDirectory.toFile())
-                        .redirectOutput(outputFile.toFile())
                         .redirectError(errorFile.toFile());
         // Output must not depend on the worker's locale or time zone.
         builder.environment().put("LC_ALL", "C");
         builder.environment().put("TZ", "UTC");
-        this.sentinel = startProcess(new ProcessBuilder(SENTINEL_ARGUMENTS));
+        this.sentinel = new ProcessBuilder(COPY_PROGRAM).start();
+        List<Process> pipeline;
         try {
-            this.process = startProcess(builder);
-        } catch (CommandFailedException exception) {
+            pipeline =
+                    ProcessBuilder.startPipeline(
+                            List.of(
+                                    new ProcessBuilder(COPY_PROGRAM),
+                                    builder,
+                                    new ProcessBuilder(COPY_PROGRAM)
+                                            .redirectOutput(outputFile.toFile())));
+        } catch (IOException exception) {
             sentinel.destroyForcibly();
+            throw new CommandFailedException(
+                    "cannot start %s; install it on every worker: %s"
+                            .formatted(arguments, exception.getMessage()));
+        }
+        this.inputCopier = pipeline.get(0);
+        this.process = pipeline.get(1);
+        this.outputCopier = pipeline.get(2);
+        this.input = new BufferedOutputStream(inputCopier.getOutputStream(), INPUT_BUFFER_BYTES);
+        InputStream inputPipe;
+        try {
+            inputPipe = new FileInputStream("/proc/" + inputCopier.pid() + "/fd/1");
+        } catch (IOException exception) {
+            close();
             throw exception;
         }
-        this.input = new BufferedOutputStream(process.getOutputStream(), INPUT_BUFFER_BYTES);
-        Thread.ofPlatform().daemon().name("pipe-watchdog").start(this::killOnCancellation);
+        this.outcome =
+                new FutureTask<>(
+                        () -> {
+                            try (inputPipe) {
+                                superviseProcesses(inputPipe);
+                                return null;
+                            } finally {
+                                killProcesses();
+                            }
+                        });
+        Thread.ofPlatform().daemon().name("pipe-supervisor").start(outcome);
     }
 
     /** Writes {@code line} and a line feed, blocking while the command is busy. */
@@ -72,7 +122,8 @@ final class CommandProcess implements Closeable {
             input.write(line);
             input.write('\n');
         } catch (IOException brokenPipe) {
-            throw describeUnreadInput();
+            waitForSuccess();
+            throw brokenPipe;
         }
     }
 
@@ -81,7 +132,8 @@ final class CommandProcess implements Closeable {
         try {
             input.close();
         } catch (IOException brokenPipe) {
-            throw describeUnreadInput();
+            waitForSuccess();
+            throw brokenPipe;
         }
         waitForSuccess();
     }
@@ -89,56 +141,108 @@ final class CommandProcess implements Closeable {
     /** Kills the command and its descendants if they still run. */
     @Override
     public void close() {
-        killProcessTree();
-        process.destroyForcibly();
-        sentinel.destroyForcibly();
-    }
-
-    private static Process startProcess(ProcessBuilder builder) {
-        try {
-            return builder.start();
-        } catch (IOException exception) {
-            throw new CommandFailedException(
-                    "cannot start %s; install it on every worker: %s"
-                            .formatted(builder.command(), exception.getMessage()));
-        }
-    }
-
-    private CommandFailedException describeUnreadInput() throws IOException {
-        waitForSuccess();
-        return describeFailure("exited before it had read all of its input");
+        killProcesses();
+        // Unlike that of a ProcessHandle, this method also closes the streams.
+        listChildren().forEach(Process::destroyForcibly);
     }
 
     private void waitForSuccess() throws IOException {
-        int status;
         try {
-            status = process.waitFor();
-            if (isCancelled.getAsBoolean()) {
-                throw new InterruptedIOException("command " + arguments + " was cancelled");
-            }
-            if (status != 0) {
-                sentinel.waitFor(SIGNAL_TIMEOUT);
-            }
-            sentinel.getOutputStream().close();
-            if (sentinel.waitFor() != 0) {
-                throw new InterruptedIOException(
-                        "command %s was interrupted by signal %d to the worker's processes"
-                                .formatted(arguments, sentinel.exitValue() - SIGNAL_STATUS_BASE));
-            }
+            outcome.get();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for command " + arguments);
-        }
-        if (status > SIGNAL_STATUS_BASE) {
-            int signal = status - SIGNAL_STATUS_BASE;
-            throw describeFailure("exited with status " + status + " (signal " + signal + ")");
-        }
-        if (status != 0) {
-            throw describeFailure("exited with status " + status);
+        } catch (ExecutionException exception) {
+            if (exception.getCause() instanceof CommandFailedException failure) {
+                throw failure;
+            }
+            throw exception.getCause() instanceof IOException failure
+                    ? failure
+                    : new IOException(exception.getCause());
         }
     }
 
-    private CommandFailedException describeFailure(String cause) throws IOException {
+    /** Returns once the command has read all input, written all output and exited with status 0. */
+    private void superviseProcesses(InputStream inputPipe)
+            throws IOException, InterruptedException {
+        while (!process.waitFor(POLL_INTERVAL)) {
+            checkCancellation();
+        }
+        String failure = describeExitStatus();
+        if (failure == null && !waitForEndOfOutput()) {
+            failure =
+                    "exited, but a background process kept its stdout open for %d s without output; redirect that process's stdout, or wait for it"
+                            .formatted(idleOutputTimeout.toSeconds());
+        }
+        if (failure == null && hasUnreadInput(inputPipe)) {
+            failure = "exited before it had read all of its input";
+        }
+        checkCancellation();
+        if (failure != null) {
+            sentinel.waitFor(SIGNAL_TIMEOUT);
+        }
+        sentinel.getOutputStream().close();
+        if (sentinel.waitFor() != 0) {
+            throw new InterruptedIOException(
+                    "command %s was interrupted by signal %d to the worker's processes"
+                            .formatted(arguments, sentinel.exitValue() - SIGNAL_STATUS_BASE));
+        }
+        checkCopier(outputCopier, "output");
+        if (failure != null) {
+            throw createFailure(failure);
+        }
+        checkCopier(inputCopier, "input");
+    }
+
+    private @Nullable String describeExitStatus() {
+        int status = process.exitValue();
+        String signal =
+                status > SIGNAL_STATUS_BASE
+                        ? " (signal " + (status - SIGNAL_STATUS_BASE) + ")"
+                        : "";
+        return status == 0 ? null : "exited with status " + status + signal;
+    }
+
+    /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
+    private boolean waitForEndOfOutput() throws IOException, InterruptedException {
+        long outputBytes = 0;
+        long lastOutputNanos = System.nanoTime();
+        while (!outputCopier.waitFor(POLL_INTERVAL)) {
+            checkCancellation();
+            long currentBytes = Files.size(outputFile);
+            if (currentBytes > outputBytes) {
+                outputBytes = currentBytes;
+                lastOutputNanos = System.nanoTime();
+            } else if (System.nanoTime() - lastOutputNanos > idleOutputTimeout.toNanos()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasUnreadInput(InputStream inputPipe) throws IOException, InterruptedException {
+        while (inputPipe.available() == 0 && !inputCopier.waitFor(POLL_INTERVAL)) {
+            checkCancellation();
+        }
+        return inputPipe.available() > 0;
+    }
+
+    private void checkCancellation() throws InterruptedIOException {
+        if (isCancelled.getAsBoolean()) {
+            throw new InterruptedIOException("command " + arguments + " was cancelled");
+        }
+    }
+
+    private void checkCopier(Process copier, String streamName) throws IOException {
+        if (!copier.isAlive() && copier.exitValue() != 0) {
+            String errorText = new String(copier.getErrorStream().readAllBytes(), UTF_8).strip();
+            throw new IOException(
+                    "copying the %s of command %s failed with status %d: %s"
+                            .formatted(streamName, arguments, copier.exitValue(), errorText));
+        }
+    }
+
+    private CommandFailedException createFailure(String cause) throws IOException {
         try (InputStream errors = Files.newInputStream(errorFile)) {
             errors.skipNBytes(Math.max(0, Files.size(errorFile) - MAX_STDERR_BYTES));
             String errorText = new String(errors.readNBytes(MAX_STDERR_BYTES), UTF_8).strip();
@@ -147,24 +251,34 @@ final class CommandProcess implements Closeable {
         }
     }
 
-    private void killOnCancellation() {
-        try {
-            while (!process.waitFor(CANCELLATION_POLL_INTERVAL)) {
-                if (isCancelled.getAsBoolean()) {
-                    killProcessTree();
-                }
-            }
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
+    private Stream<Process> listChildren() {
+        return Stream.of(process, inputCopier, outputCopier, sentinel);
+    }
+
+    private void killProcesses() {
+        boolean isIncomplete = process.isAlive() || outputCopier.isAlive();
+        List<ProcessHandle> descendants =
+                process.isAlive() ? process.descendants().toList() : List.of();
+        // The parent goes first: it could otherwise outlive a child and exit with status 0.
+        listChildren()
+                .filter(Process::isAlive)
+                .forEach(child -> child.toHandle().destroyForcibly());
+        descendants.forEach(ProcessHandle::destroyForcibly);
+        if (isIncomplete) {
+            // A process whose parent has exited is no longer listed as a descendant.
+            ProcessHandle.allProcesses()
+                    .filter(this::hasInheritedErrorFile)
+                    .forEach(ProcessHandle::destroyForcibly);
         }
     }
 
-    private void killProcessTree() {
-        if (process.isAlive()) {
-            // The parent goes first: it could otherwise outlive a child and exit with status 0.
-            List<ProcessHandle> descendants = process.descendants().toList();
-            process.toHandle().destroyForcibly();
-            descendants.forEach(ProcessHandle::destroyForcibly);
+    /** Only the command and the processes that it started have {@code errorFile} as stderr. */
+    private boolean hasInheritedErrorFile(ProcessHandle candidate) {
+        try {
+            Path descriptor = Path.of("/proc", Long.toString(candidate.pid()), "fd", "2");
+            return Files.readSymbolicLink(descriptor).equals(errorFile.toRealPath());
+        } catch (IOException exitedOrForeign) {
+            return false;
         }
     }
 }

@@ -1,12 +1,11 @@
 package io.spotline.execution.pipe;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.spotline.api.Command;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.sink.Utf8;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.TaskAbortException;
 import java.io.IOException;
@@ -47,8 +46,9 @@ public final class PipeOperator<T, R> extends Operator<T> {
         byte[] line;
         try {
             line =
-                    Objects.requireNonNull(formatRecord.apply(record), "formatRecord returned null")
-                            .getBytes(UTF_8);
+                    Utf8.encodeText(
+                            Objects.requireNonNull(
+                                    formatRecord.apply(record), "formatRecord returned null"));
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
         }
@@ -92,12 +92,14 @@ public final class PipeOperator<T, R> extends Operator<T> {
                         workingDirectory,
                         outputFile,
                         directory.resolve("stderr"),
+                        CommandProcess.IDLE_OUTPUT_TIMEOUT,
                         environment::isCancelled),
                 outputFile);
     }
 
     private void finishBatch(Batch finishedBatch) throws IOException {
         finishedBatch.process().finishProcess();
+        finishedBatch.process().close();
         batch = null;
         batchBytes = 0;
         String description = "output of command " + command.arguments().getFirst();

@@ -26,11 +26,15 @@ final class LineBuffer {
     }
 
     void appendLine(String line) {
-        appendTerminated(line.getBytes(UTF_8), '\n');
+        appendTerminated(Utf8.encodeText(line), '\n');
     }
 
-    /** Replaces the tab after the last field by a line feed. */
-    void endRow() {
+    /** Replaces the tab after the last field of the row at {@code rowStart} by a line feed. */
+    void endRow(int rowStart) {
+        // Only a space or a non-ASCII (negative) byte can start a row that readers would alter.
+        if (bytes[rowStart] <= ' ') {
+            checkRowStart(new String(bytes, rowStart, length - 1 - rowStart, UTF_8));
+        }
         bytes[length - 1] = '\n';
     }
 
@@ -65,10 +69,14 @@ final class LineBuffer {
     }
 
     void appendTextField(Object value) {
-        appendBytesField(value.toString().getBytes(UTF_8));
+        appendBytesField(Utf8.encodeText(value.toString()));
     }
 
     void appendBytesField(byte[] value) {
+        if (value.length == 0 || (value.length == 1 && value[0] == '.')) {
+            throw createValueException(
+                    new String(value, UTF_8), "would be read as null; write null instead");
+        }
         int index = ByteArrays.findByteOutside(value, 0, value.length, ' ', '~');
         for (; index < value.length; index++) {
             if (value[index] == '\t' || value[index] == '\n' || value[index] == '\r') {
@@ -84,6 +92,22 @@ final class LineBuffer {
             }
         }
         appendTerminated(value, '\t');
+    }
+
+    private static void checkRowStart(String row) {
+        if (row.startsWith("\uFEFF")) {
+            throw createValueException(
+                    row, "starts with U+FEFF, which would be read as a byte order mark; remove it");
+        }
+        if (row.chars().allMatch(character -> character == ' ')) {
+            throw createValueException(row, "would be skipped as a blank line; write null instead");
+        }
+    }
+
+    private static IllegalArgumentException createValueException(String value, String cause) {
+        return new IllegalArgumentException(
+                "the TSV value \"%.80s\" %s, or format the line with writeText"
+                        .formatted(value, cause));
     }
 
     private void appendTerminated(byte[] value, char terminator) {

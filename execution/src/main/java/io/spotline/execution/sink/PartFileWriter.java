@@ -41,7 +41,7 @@ public final class PartFileWriter<T> implements Closeable {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} if a TSV value contains a tab or line break. */
+    /** Throws {@link IllegalArgumentException} for a value that would not be read back as it is. */
     public void writeRecord(T record) throws IOException {
         format.appendLine(record, buffer);
         recordCount++;

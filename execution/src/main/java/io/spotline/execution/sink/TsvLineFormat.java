@@ -33,6 +33,7 @@ final class TsvLineFormat<T> extends LineFormat<T> {
 
     @Override
     void appendLine(T record, LineBuffer buffer) {
+        int rowStart = buffer.getLength();
         try {
             appendFields.invokeExact(buffer, (Object) record);
         } catch (RuntimeException | Error exception) {
@@ -40,7 +41,7 @@ final class TsvLineFormat<T> extends LineFormat<T> {
         } catch (Throwable exception) {
             throw new UndeclaredThrowableException(exception);
         }
-        buffer.endRow();
+        buffer.endRow(rowStart);
     }
 
     private static MethodHandle createRecordAppender(Class<?> type)

@@ -6,18 +6,22 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.spotline.api.BinarySignatures;
 import io.spotline.api.Emitter;
 import io.spotline.api.Fields;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
+import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
 import java.io.PushbackReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * RFC 4180 files with a header; columns map to record components by name. Not splittable, because a
@@ -50,9 +54,13 @@ public final class CsvFormat<T> implements InputFormat<T> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        try (PushbackReader text =
-                new PushbackReader(
-                        new InputStreamReader(split.openContent(), UTF_8.newDecoder()))) {
+        try (PushbackInputStream content =
+                new PushbackInputStream(split.openContent(), BinarySignatures.PREFIX_BYTES)) {
+            byte[] prefix = content.readNBytes(BinarySignatures.PREFIX_BYTES);
+            BinarySignatures.rejectBinaryContent(prefix, prefix.length);
+            content.unread(prefix);
+            PushbackReader text =
+                    new PushbackReader(new InputStreamReader(content, UTF_8.newDecoder()));
             int firstCharacter = text.read();
             if (firstCharacter != '\uFEFF' && firstCharacter >= 0) {
                 text.unread(firstCharacter);
@@ -68,14 +76,26 @@ public final class CsvFormat<T> implements InputFormat<T> {
                                     .iterator());
             readRows(row, output);
         } catch (CharacterCodingException exception) {
-            throw new MalformedRecordException("invalid UTF-8; convert the file to UTF-8");
+            throwAtInvalidLine(split);
+            throw exception;
+        }
+    }
+
+    /** The decoder reads ahead of the parser, so only a second pass finds the line number. */
+    private static void throwAtInvalidLine(FileSplit split) throws IOException {
+        try (LineReader lines = LineReader.open(split)) {
+            while (lines.readLine()) {
+                lines.decodeLine();
+            }
         }
     }
 
     private void readRows(CsvFields row, Emitter<T> output) throws IOException {
-        if (!row.readRow()) {
-            throw new MalformedRecordException("the file is empty, expected a header");
-        }
+        do {
+            if (!row.readRow()) {
+                return;
+            }
+        } while (row.isBlank());
         int columnCount = row.values.size();
         int[] fieldIndexes = parser.findFieldIndexes(row.values);
         while (row.readRow()) {
@@ -84,7 +104,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 continue;
             }
             if (row.values.size() != columnCount) {
-                if (row.values.size() == 1 && row.values.getFirst().isBlank()) {
+                if (row.isBlank()) {
                     continue;
                 }
                 throw row.createRowException(
@@ -114,7 +134,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 lineNumber = record.getStartingLineNumber();
                 return true;
             } catch (UncheckedIOException exception) {
-                throw new IOException(exception.getMessage(), exception.getCause());
+                throw Objects.requireNonNull(exception.getCause());
             } catch (CsvParseException exception) {
                 // The library also wraps what the content throws for corrupt compressed data.
                 Throwable cause = exception.getCause() == null ? exception : exception.getCause();
@@ -125,6 +145,10 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 throw new MalformedRecordException(
                         "after line " + lineNumber + ": " + cause.getMessage());
             }
+        }
+
+        boolean isBlank() {
+            return values.size() == 1 && values.getFirst().isBlank();
         }
 
         @Override

@@ -34,9 +34,11 @@ final class FieldParsers {
     }
 
     static float parseFloat(Fields fields, int index) {
-        // Validates the field. Narrowing the double instead would round twice.
-        fields.parseDouble(index);
-        return Float.parseFloat(fields.decodeString(index));
+        double value = fields.parseDouble(index);
+        // Narrowing a finite double would round twice.
+        return Double.isFinite(value)
+                ? Float.parseFloat(fields.decodeString(index).strip())
+                : (float) value;
     }
 
     static boolean parseBoolean(Fields fields, int index) {

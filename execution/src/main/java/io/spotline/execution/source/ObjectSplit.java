@@ -6,9 +6,15 @@ import io.spotline.api.SplitInputStream;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A byte range of a stored object, as formats see it. */
-record ObjectSplit(InputSplit split, StoredInput.Opener opener, long memoryBudgetBytes)
+record ObjectSplit(
+        InputSplit split,
+        @Nullable InputSplit firstObject,
+        TrackingOpener opener,
+        long memoryBudgetBytes)
         implements FileSplit {
     @Override
     public String getFileName() {
@@ -26,11 +32,26 @@ record ObjectSplit(InputSplit split, StoredInput.Opener opener, long memoryBudge
     }
 
     @Override
+    public String describeFile() {
+        return split.getUri();
+    }
+
+    @Override
     public FileSplit getWholeFile() {
-        return new ObjectSplit(
-                split.toBuilder().setStartOffset(0).setEndOffset(split.getObjectLength()).build(),
-                opener,
-                memoryBudgetBytes);
+        return new ObjectSplit(extendToWholeObject(split), firstObject, opener, memoryBudgetBytes);
+    }
+
+    @Override
+    public Optional<FileSplit> findFirstFile() {
+        if (firstObject == null || firstObject.getUri().equals(split.getUri())) {
+            return Optional.empty();
+        }
+        // Without a memory budget, reading the header of a gzip file does not inflate all of it.
+        return Optional.of(new ObjectSplit(firstObject, null, opener, /* memoryBudgetBytes= */ 0));
+    }
+
+    static InputSplit extendToWholeObject(InputSplit split) {
+        return split.toBuilder().setStartOffset(0).setEndOffset(split.getObjectLength()).build();
     }
 
     @Override

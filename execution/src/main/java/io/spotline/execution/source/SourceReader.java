@@ -7,8 +7,10 @@ import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one split. */
 public final class SourceReader {
@@ -17,15 +19,27 @@ public final class SourceReader {
     /**
      * Emits the records of {@code split} in file order. Exceptions of {@code output} pass through.
      *
-     * @throws MalformedRecordException for bad content; the message starts with the object's URI
+     * @param firstObject the first non-empty object of the source, if the source has several
+     * @throws MalformedRecordException for bad content or the format's own I/O exception; the
+     *     message starts with the object's URI
      * @throws IOException if {@link TaskEnvironment#openSource} or its stream fails
      */
     public static <T> void readSplit(
-            InputSplit split, InputFormat<T> format, TaskEnvironment environment, Emitter<T> output)
+            InputSplit split,
+            @Nullable InputSplit firstObject,
+            InputFormat<T> format,
+            TaskEnvironment environment,
+            Emitter<T> output)
             throws IOException {
         long memoryBudgetBytes = environment.getMemoryBudgetBytes();
         readRecords(
-                new ObjectSplit(split, environment::openSource, memoryBudgetBytes), format, output);
+                new ObjectSplit(
+                        split,
+                        firstObject,
+                        new TrackingOpener(environment::openSource),
+                        memoryBudgetBytes),
+                format,
+                output);
     }
 
     /** Like {@link #readSplit}, for a whole local file that errors call {@code description}. */
@@ -39,27 +53,39 @@ public final class SourceReader {
                         .setObjectLength(length)
                         .setEndOffset(length)
                         .build();
-        StoredInput.Opener opener = (_, _) -> Files.newInputStream(file);
-        readRecords(new ObjectSplit(split, opener, /* memoryBudgetBytes= */ 0), format, output);
+        TrackingOpener opener = new TrackingOpener((_, _) -> Files.newInputStream(file));
+        readRecords(
+                new ObjectSplit(split, null, opener, /* memoryBudgetBytes= */ 0), format, output);
     }
 
     private static <T> void readRecords(
             ObjectSplit object, InputFormat<T> format, Emitter<T> output) throws IOException {
         try {
             format.readRecords(object, output);
-        } catch (MalformedRecordException exception) {
+        } catch (IOException | RuntimeException exception) {
+            object.opener().checkFailure();
+            String cause;
+            if (exception instanceof MalformedRecordException) {
+                cause = exception.getMessage();
+            } else if (exception instanceof IOException
+                    || exception instanceof UncheckedIOException) {
+                cause = format.getClass().getName() + " threw " + exception;
+            } else {
+                throw exception;
+            }
             MalformedRecordException located =
-                    new MalformedRecordException(
-                            object.split().getUri() + ": " + exception.getMessage());
+                    new MalformedRecordException(object.describeFile() + ": " + cause);
             located.setStackTrace(exception.getStackTrace());
             throw located;
         }
+        // Scanner and GZIPInputStream, for example, take a failed read for the end of the file.
+        object.opener().checkFailure();
     }
 
     /** Opens the split's whole object without decompression. */
     public static InputStream openStoredBytes(InputSplit split, TaskEnvironment environment)
             throws IOException {
-        return new StoredInput(split, environment::openSource, 0);
+        return new StoredInput(split, new TrackingOpener(environment::openSource), 0);
     }
 
     /** Returns the name of the split's object without its directory. */

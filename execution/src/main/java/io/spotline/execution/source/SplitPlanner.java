@@ -9,6 +9,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Divides a source into tasks. The result depends only on the source and its objects. */
@@ -47,15 +50,46 @@ public final class SplitPlanner {
         }
         int taskCount = PartitionCounts.chooseTaskCount(totalCost);
         long splitBytes = source.getSplittable() ? totalCost / taskCount + 1 : Long.MAX_VALUE;
+        List<InputSplit> markedObjects = markIndexFiles(objects);
         List<SizedSplit> splits = new ArrayList<>();
         try {
-            for (List<SizedSplit> objectSplits : splitObjects(objects, splitBytes, prefixReader)) {
+            for (List<SizedSplit> objectSplits :
+                    splitObjects(markedObjects, splitBytes, prefixReader)) {
                 splits.addAll(objectSplits);
             }
         } catch (UncheckedIOException exception) {
             throw new IOException(exception.getMessage(), exception.getCause());
         }
-        return packSplits(splits, taskCount);
+        List<SourceTask> tasks = packSplits(splits, taskCount);
+        if (objects.size() > 1) {
+            findFirstObject(markedObjects)
+                    .ifPresent(
+                            object ->
+                                    tasks.set(
+                                            0,
+                                            tasks.getFirst().toBuilder()
+                                                    .setFirstObject(object)
+                                                    .build()));
+        }
+        return tasks;
+    }
+
+    private static List<InputSplit> markIndexFiles(List<InputSplit> objects) {
+        Set<String> uris = objects.stream().map(InputSplit::getUri).collect(Collectors.toSet());
+        return objects.stream()
+                .map(
+                        object ->
+                                IndexFiles.isIndexOfInput(object.getUri(), uris)
+                                        ? object.toBuilder().setIndexFile(true).build()
+                                        : object)
+                .toList();
+    }
+
+    private static Optional<InputSplit> findFirstObject(List<InputSplit> objects) {
+        return objects.stream()
+                .filter(object -> object.getObjectLength() > 0 && !object.getIndexFile())
+                .findFirst()
+                .map(ObjectSplit::extendToWholeObject);
     }
 
     private static List<SourceTask> planRangeTasks(long rangeCount) {

@@ -20,10 +20,13 @@ final class StoredInput extends InputStream {
 
     private final PushbackInputStream input;
     private final InputSplit object;
+    private final TrackingOpener opener;
     private long offset;
+    private boolean isClosed;
 
-    StoredInput(InputSplit object, Opener opener, long offset) throws IOException {
+    StoredInput(InputSplit object, TrackingOpener opener, long offset) throws IOException {
         this.object = object;
+        this.opener = opener;
         this.offset = offset;
         InputStream stored =
                 offset == object.getObjectLength()
@@ -74,25 +77,37 @@ final class StoredInput extends InputStream {
 
     @Override
     public int read(byte[] target, int targetOffset, int length) throws IOException {
+        if (isClosed) {
+            throw new IOException("the stream is closed");
+        }
         if (length == 0) {
             return 0;
         }
         if (getRemainingBytes() == 0) {
             return -1;
         }
-        int byteCount =
-                input.read(target, targetOffset, (int) Math.min(length, getRemainingBytes()));
-        if (byteCount < 0) {
-            throw new EOFException(
-                    "%s ended at offset %d, expected object_length=%d"
-                            .formatted(object.getUri(), offset, object.getObjectLength()));
+        try {
+            int byteCount =
+                    input.read(target, targetOffset, (int) Math.min(length, getRemainingBytes()));
+            if (byteCount < 0) {
+                throw new EOFException(
+                        "%s ended at offset %d, expected object_length=%d"
+                                .formatted(object.getUri(), offset, object.getObjectLength()));
+            }
+            offset += byteCount;
+            return byteCount;
+        } catch (IOException exception) {
+            throw opener.recordFailure(exception);
         }
-        offset += byteCount;
-        return byteCount;
     }
 
     @Override
     public void close() throws IOException {
-        input.close();
+        isClosed = true;
+        try {
+            input.close();
+        } catch (IOException exception) {
+            throw opener.recordFailure(exception);
+        }
     }
 }

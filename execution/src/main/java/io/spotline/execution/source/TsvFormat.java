@@ -52,6 +52,9 @@ public final class TsvFormat<T> implements InputFormat<T> {
             int[] fieldIndexes = IntStream.range(0, columnNames.size()).toArray();
             if (hasHeader) {
                 columnNames = split.isFirst() ? readHeader(lines) : readHeader(split);
+                if (columnNames.isEmpty()) {
+                    return;
+                }
                 fieldIndexes = parser.findFieldIndexes(columnNames);
             }
             TabFields fields = new TabFields(lines);
@@ -77,9 +80,16 @@ public final class TsvFormat<T> implements InputFormat<T> {
         }
     }
 
+    /** Returns no names for a file that is empty or has only blank lines. */
     private static List<String> readHeader(LineReader lines) throws IOException {
-        if (!lines.readLine()) {
-            throw new MalformedRecordException("the file is empty, expected a header");
+        if (!lines.readLine() || lines.isBlank()) {
+            while (lines.readContinuationLine()) {
+                if (!lines.isBlank()) {
+                    throw new MalformedRecordException(
+                            "line 1: the line is blank, expected the header");
+                }
+            }
+            return List.of();
         }
         List<String> names = List.of(lines.decodeLine().split("\t", -1));
         // Quoted names would match their components, and the values would keep their quotes.

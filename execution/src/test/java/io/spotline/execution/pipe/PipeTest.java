@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class PipeTest {
@@ -146,6 +148,49 @@ class PipeTest {
         assertThat(failure.getFailure().getOperatorName()).startsWith("pipe at PipeTest.java");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tee >(sleep 0.3; sort) >/dev/null",
+                "exec > >(sleep 0.3; cat); sort",
+                "(sleep 0.3; sort) <&0 &"
+            })
+    void waitsForOutputOfBackgroundProcesses(String script) throws Exception {
+        assertThat(runPipe("b\na\n", Command.create("bash", "-c", script))).isEqualTo("a\nb\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "read line; echo $line"})
+    void rejectsUnreadInputThatFitsPipeBuffer(String script) {
+        assertThatThrownBy(() -> runPipe("a\nb\n", Command.create("sh", "-c", script)))
+                .hasMessageContaining("exited before it had read all of its input");
+    }
+
+    @Test
+    void killsIdleBackgroundProcessThatKeepsStdoutOpen() throws Exception {
+        try (CommandProcess process =
+                startScript("sleep 1000 & echo $!", Duration.ofMillis(100), new AtomicBoolean())) {
+            Path commandLine = Path.of("/proc", waitUntilOutputExists().strip(), "cmdline");
+
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(CommandFailedException.class)
+                    .hasMessageContaining("a background process kept its stdout open");
+            waitUntil(
+                    "the background process has exited",
+                    () -> !readIfPresent(commandLine).contains("sleep"));
+        }
+    }
+
+    @Test
+    void reportsFullDiskAsFaultOfMachine() throws Exception {
+        Files.createSymbolicLink(directory.resolve("stdout"), Path.of("/dev/full"));
+        try (CommandProcess process = startScript("echo a || true", new AtomicBoolean())) {
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("copying the output");
+        }
+    }
+
     @Test
     void namesProgramThatIsNotInstalled() {
         assertThatThrownBy(() -> runPipe("a\n", Command.create("no-such-program")))
@@ -189,12 +234,20 @@ class PipeTest {
         }
     }
 
-    private CommandProcess startScript(String script, AtomicBoolean isCancelled) {
+    private CommandProcess startScript(String script, AtomicBoolean isCancelled)
+            throws IOException {
+        return startScript(script, CommandProcess.IDLE_OUTPUT_TIMEOUT, isCancelled);
+    }
+
+    private CommandProcess startScript(
+            String script, Duration idleOutputTimeout, AtomicBoolean isCancelled)
+            throws IOException {
         return new CommandProcess(
                 List.of("sh", "-c", script),
                 directory,
                 directory.resolve("stdout"),
                 directory.resolve("stderr"),
+                idleOutputTimeout,
                 isCancelled::get);
     }
 

@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.OutputOptions;
 import io.spotline.execution.source.InMemoryObject;
 import io.spotline.execution.source.TextFormat;
+import io.spotline.execution.source.TsvFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,43 @@ class PartFileWriterTest {
         assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, List.of(value)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("tab or line break");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".", " ", "   ", "\uFEFFa"})
+    void rejectsTsvValueThatWouldNotReadBack(String value) {
+        LineFormat<String> format = LineFormat.createTsvFormat(String.class);
+
+        assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, List.of("a", value)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("the TSV value \"" + value + "\"");
+    }
+
+    @Test
+    void writesTsvValuesThatReadBack() throws IOException {
+        record Pair(String first, String second) {}
+        List<Pair> pairs =
+                List.of(
+                        new Pair(" ", " "),
+                        new Pair(null, null),
+                        new Pair("..", " ."),
+                        new Pair("é?", "\"😀\""));
+
+        byte[] part =
+                writePart(LineFormat.createTsvFormat(Pair.class), OutputOptions.DEFAULT, 0, pairs);
+
+        assertThat(new InMemoryObject(part).readRecords(new TsvFormat<>(Pair.class)))
+                .isEqualTo(pairs);
+    }
+
+    @Test
+    void rejectsUnpairedSurrogate() {
+        List<String> values = List.of("a😀".substring(0, 2));
+
+        for (LineFormat<String> format : List.of(TEXT, LineFormat.createTsvFormat(String.class))) {
+            assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, values))
+                    .hasMessageContaining("unpaired surrogate");
+        }
     }
 
     @ParameterizedTest

@@ -102,7 +102,9 @@ class CompressedInputTest {
                         .setBgzf(true)
                         .build();
 
-        try (InputStream content = new ObjectSplit(split, object::openSource, 0).openContent()) {
+        try (InputStream content =
+                new ObjectSplit(split, null, new TrackingOpener(object::openSource), 0)
+                        .openContent()) {
             assertThatThrownBy(content::readAllBytes)
                     .isInstanceOf(MalformedRecordException.class)
                     .hasMessageContaining("looks like a BGZF header");

@@ -122,7 +122,6 @@ class TableFormatsTest {
                     sampleId,name/x,a       | line 2: column 1 is "x"
                     sampleId,name/1,"a/2,b  | after line 1
                     sampleId,name/1,"a"b    | after line 1
-                    /                       | the file is empty
                     """)
     void rejectsBadCsv(String text, String expectedMessage) {
         InMemoryObject object = new InMemoryObject(text.replace('/', '\n'));
