@@ -15,6 +15,7 @@ import java.util.List;
 final class BamDecoder {
     private static final int QUALITY_OFFSET = 33;
     private static final int MAX_QUALITY = 93;
+    private static final int UNMAPPED_FLAG = 4;
     private static final String CIGAR_OPERATIONS = "MIDNSHP=X";
     private static final byte[] BASES = "=ACMGRSVTWYHKDBN".getBytes(US_ASCII);
 
@@ -47,6 +48,14 @@ final class BamDecoder {
         byte[] bases = decodeBases(bytes, baseCount);
         byte[] qualities = decodeQualities(bytes, baseCount);
         String tags = decodeTags(bytes, baseCount);
+        if ((flags & UNMAPPED_FLAG) == 0
+                && baseCount > 0
+                && operationCount > 0
+                && Cigars.countReadBases(cigar) != baseCount) {
+            throw new IllegalArgumentException(
+                    "CIGAR %.80s of read %s is not for %d bases"
+                            .formatted(cigar, readName, baseCount));
+        }
         return new SamRecord(
                 readName,
                 flags,

@@ -14,10 +14,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the BAM records that start in a split.
+ * Reads the BAM records that start in a split.
  *
  * <p>BAM has no record marker, so a split starts at its first offset that passes {@link
- * #isRecordStart}. The preceding split verifies that guess: past its own end, no offset may pass
+ * #isSplitStart}. The preceding split verifies that guess: past its own end, no offset may pass
  * until the next true record, which must. A wrong guess thus fails the job and never miscounts.
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
@@ -28,20 +28,24 @@ final class BamScanner {
     private static final int MAX_RECORD_BYTES = LineReader.MAX_LINE_BYTES;
     private static final int CHUNK_BYTES = 64 << 10;
 
+    /** The {@code contigs} are in the order of the indexes that records have. */
+    record Header(List<String> contigs, ReferenceSequences references) {}
+
     private final SplitInputStream content;
     private final int contigCount;
+    private final BamDecoder decoder;
     private ByteBuffer buffer = allocateBuffer(2 * CHUNK_BYTES).limit(0);
     // The offset in the content of the buffer's position, and of the last item that was read.
     private long offset;
     private long itemOffset;
 
-    BamScanner(SplitInputStream content, int contigCount) {
+    BamScanner(SplitInputStream content, List<String> contigs) {
         this.content = content;
-        this.contigCount = contigCount;
+        this.contigCount = contigs.size();
+        this.decoder = new BamDecoder(contigs);
     }
 
-    /** Reads the header and returns the names of its reference sequences. */
-    List<String> readHeader() throws IOException {
+    Header readHeader() throws IOException {
         if (readBytes(Integer.BYTES).getInt() != MAGIC) {
             throw createException("not a BAM file");
         }
@@ -49,12 +53,13 @@ final class BamScanner {
             readBytes(Math.min(textBytes, CHUNK_BYTES));
         }
         List<String> contigs = new ArrayList<>();
+        ReferenceSequences references = new ReferenceSequences();
         for (int count = readLength(); count > 0; count--) {
             String terminatedName = UTF_8.decode(readBytes(readLength())).toString();
             contigs.add(terminatedName.replace("\0", ""));
-            readLength();
+            references.addContig(contigs.getLast(), readLength());
         }
-        return contigs;
+        return new Header(contigs, references);
     }
 
     /** Skips to the first record; returns false if the split ends first. */
@@ -64,7 +69,7 @@ final class BamScanner {
             if (!buffer.hasRemaining() || offset >= content.getSplitLength()) {
                 return false;
             }
-            if (isRecordStart(buffer.position())) {
+            if (isSplitStart(0)) {
                 return true;
             }
             buffer.get();
@@ -72,10 +77,8 @@ final class BamScanner {
         }
     }
 
-    /**
-     * Returns the next record with its length prefix, valid until the next call; null at the end.
-     */
-    @Nullable ByteBuffer readRecord() throws IOException {
+    /** Returns the next record, or null at the end of the split. */
+    @Nullable SamRecord readRecord() throws IOException {
         bufferBytes(MAX_PREFIX_BYTES);
         if (!buffer.hasRemaining()) {
             return null;
@@ -85,12 +88,27 @@ final class BamScanner {
             throw createException(
                     "the BAM record is invalid, truncated or over " + MAX_RECORD_BYTES + " bytes");
         }
-        return offset < content.getSplitLength()
-                ? readBytes(Integer.BYTES + buffer.getInt(buffer.position()), 1)
-                : null;
+        int recordBytes = Integer.BYTES + buffer.getInt(buffer.position());
+        if (offset < content.getSplitLength()) {
+            return decodeRecord(readBytes(recordBytes, 1));
+        }
+        if (!isSplitStart(0)) {
+            // The next split would skip this record. Either it or its successor is invalid.
+            decodeRecord(readBytes(recordBytes, recordBytes));
+            throw createException("the next BAM record is invalid or truncated");
+        }
+        return null;
     }
 
-    MalformedRecordException createException(String cause) {
+    private SamRecord decodeRecord(ByteBuffer bytes) {
+        try {
+            return decoder.decodeRecord(bytes);
+        } catch (RuntimeException exception) {
+            throw createException("invalid BAM record: " + exception);
+        }
+    }
+
+    private MalformedRecordException createException(String cause) {
         return new MalformedRecordException(content.describeOffset(itemOffset) + ": " + cause);
     }
 
@@ -117,18 +135,42 @@ final class BamScanner {
         if (buffer.remaining() < byteCount) {
             throw createException("the BAM file is truncated");
         }
-        int position = buffer.position();
         long firstForeignIndex = Math.max(content.getSplitLength() - offset, firstInteriorIndex);
         for (long index = firstForeignIndex; index < byteCount; index++) {
-            if (isRecordStart(position + (int) index)) {
+            if (isSplitStart((int) index)) {
                 throw createException(
                         "cannot split the file: data here looks like the start of a record; read it"
                                 + " with BamFormat.createUnsplitFormat()");
             }
         }
+        int position = buffer.position();
         buffer.position(position + byteCount);
         offset += byteCount;
         return buffer.slice(position, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /**
+     * Tests for a valid record that the end of the file or the start of another record follows. The
+     * fixed fields alone do not suffice, because the operations of a long CIGAR can resemble them.
+     *
+     * @param distance from the buffer's position, which this method can change
+     */
+    private boolean isSplitStart(int distance) throws IOException {
+        if (!isRecordStart(buffer.position() + distance)) {
+            return false;
+        }
+        int recordBytes = Integer.BYTES + buffer.getInt(buffer.position() + distance);
+        bufferBytes(distance + recordBytes + MAX_PREFIX_BYTES);
+        int start = buffer.position() + distance;
+        if (start + recordBytes != buffer.limit() && !isRecordStart(start + recordBytes)) {
+            return false;
+        }
+        try {
+            decoder.decodeRecord(buffer.slice(start, recordBytes).order(ByteOrder.LITTLE_ENDIAN));
+            return true;
+        } catch (RuntimeException _) {
+            return false;
+        }
     }
 
     /** Tests the fixed fields and the read name. True for every record that the format allows. */

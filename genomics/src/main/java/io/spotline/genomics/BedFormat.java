@@ -1,19 +1,37 @@
 package io.spotline.genomics;
 
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
 import io.spotline.api.TabFields;
+import java.io.IOException;
 import java.util.regex.Pattern;
 
-/** Tab-separated BED with three or more columns. Comment, track and browser lines are skipped. */
+/**
+ * BED with three or more columns, which tabs or, in a line without a tab, spaces separate. Comment,
+ * track and browser lines are skipped.
+ */
 public final class BedFormat extends TabularFormat<BedRecord> {
+    private static final int MIN_FIELD_COUNT = 3;
+    private static final int MAX_FIELD_COUNT = 7;
     private static final Pattern DIRECTIVE = Pattern.compile("(track|browser)( |$)");
 
     public BedFormat() {
-        super(BedRecord.class, 3, 7);
+        super(BedRecord.class, MAX_FIELD_COUNT);
     }
 
     @Override
-    boolean isHeaderLine(LineReader lines) {
+    public void readRecords(FileSplit split, Emitter<BedRecord> output) throws IOException {
+        readRecords(split, MIN_FIELD_COUNT, MAX_FIELD_COUNT, BedFormat::isHeaderLine, output);
+    }
+
+    @Override
+    int splitLine(TabFields fields, int maxFieldCount) {
+        int fieldCount = fields.splitLine(maxFieldCount);
+        return fieldCount > 1 ? fieldCount : fields.splitLineAtSpaces(maxFieldCount);
+    }
+
+    private static boolean isHeaderLine(LineReader lines) {
         return lines.startsWith('#')
                 || ((lines.startsWith('t') || lines.startsWith('b'))
                         && DIRECTIVE.matcher(lines.decodeLine()).lookingAt());

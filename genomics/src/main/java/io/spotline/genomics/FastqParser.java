@@ -1,5 +1,7 @@
 package io.spotline.genomics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spotline.api.ByteArrays;
 import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
@@ -17,6 +19,8 @@ final class FastqParser {
     private final boolean isFirstSplit;
     private final boolean allowsWrappedLines;
     private long recordNumber;
+    // The title of the current record, or of the previous one until a title has been read.
+    private byte[] lastTitle = new byte[0];
 
     FastqParser(LineReader lines, FileSplit split) {
         this.lines = lines;
@@ -30,16 +34,19 @@ final class FastqParser {
         if (!lines.startsWith('@')) {
             throw createException(
                     "expected a title that starts with '@', found "
-                            + Sequences.describeByte(lines, lines.getStart()));
+                            + Sequences.describeByte(lines, lines.getStart()),
+                    "after read");
         }
         byte[] title = Arrays.copyOfRange(lines.getBuffer(), lines.getStart() + 1, lines.getEnd());
+        lastTitle = title;
         if (!lines.tryReadLineWithin('A', 'Z')) {
             requireLine("bases");
             validateBases();
         }
         byte[] bases = copyLine();
         requireLine("'+' line");
-        if (!lines.startsWith('+')) {
+        boolean isWrapped = !lines.startsWith('+');
+        if (isWrapped) {
             bases = readWrappedBases(bases);
         }
         if (lines.getLength() > 1 && !isTitleRepeated(title)) {
@@ -56,6 +63,11 @@ final class FastqParser {
         byte[] qualities = copyLine();
         if (qualities.length != bases.length) {
             qualities = readWrappedQualities(qualities, bases.length);
+            isWrapped = true;
+        }
+        if (isWrapped && !allowsWrappedLines) {
+            throw createException(
+                    "a file with wrapped lines cannot be split; read it with FastqFormat.createUnsplitFormat()");
         }
         return new FastqRecord(title, bases, qualities);
     }
@@ -71,7 +83,6 @@ final class FastqParser {
         do {
             validateBases();
             bases.writeBytes(copyLine());
-            requireWrappingAllowed("expected a '+' line");
             if (bases.size() > LineReader.MAX_LINE_BYTES) {
                 throw createException(
                         "the read exceeds the limit of " + LineReader.MAX_LINE_BYTES + " bases");
@@ -86,11 +97,11 @@ final class FastqParser {
         ByteArrayOutputStream qualities = new ByteArrayOutputStream();
         qualities.writeBytes(firstLine);
         while (qualities.size() < baseCount) {
-            requireWrappingAllowed(mismatch);
-            if (lines.getLength() == 0 || !lines.readContinuationLine()) {
+            if (lines.getLength() == 0
+                    || !lines.readContinuationLine()
+                    || findInvalidQuality() < lines.getEnd()) {
                 throw createException(mismatch);
             }
-            validateQualities();
             qualities.writeBytes(copyLine());
         }
         if (qualities.size() > baseCount) {
@@ -107,13 +118,15 @@ final class FastqParser {
     }
 
     private void validateQualities() {
-        byte[] buffer = lines.getBuffer();
-        int index =
-                ByteArrays.findByteOutside(
-                        buffer, lines.getStart(), lines.getEnd(), MIN_QUALITY, MAX_QUALITY);
+        int index = findInvalidQuality();
         if (index < lines.getEnd()) {
             throw createException("invalid quality " + Sequences.describeByte(lines, index));
         }
+    }
+
+    private int findInvalidQuality() {
+        return ByteArrays.findByteOutside(
+                lines.getBuffer(), lines.getStart(), lines.getEnd(), MIN_QUALITY, MAX_QUALITY);
     }
 
     private byte[] copyLine() {
@@ -126,17 +139,16 @@ final class FastqParser {
         }
     }
 
-    private void requireWrappingAllowed(String cause) {
-        if (!allowsWrappedLines) {
-            throw createException(
-                    cause
-                            + "; if the file has wrapped lines, read it with"
-                            + " FastqFormat.createUnsplitFormat()");
-        }
+    private MalformedRecordException createException(String cause) {
+        return createException(cause, "read");
     }
 
-    private MalformedRecordException createException(String cause) {
-        return lines.createException(
-                isFirstSplit ? "FASTQ record " + recordNumber + ": " + cause : cause);
+    private MalformedRecordException createException(String cause, String titleLabel) {
+        String prefix = isFirstSplit ? "FASTQ record " + recordNumber + ": " : "";
+        String suffix =
+                lastTitle.length == 0
+                        ? ""
+                        : " (%s \"%.200s\")".formatted(titleLabel, new String(lastTitle, UTF_8));
+        return lines.createException(prefix + cause + suffix);
     }
 }

@@ -1,14 +1,56 @@
 package io.spotline.genomics;
 
+import io.spotline.api.ByteArrays;
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
 import io.spotline.api.TabFields;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The alignments of a text SAM file. Header lines are skipped. */
 public final class SamFormat extends TabularFormat<SamRecord> {
     private static final int MANDATORY_COLUMN_COUNT = 11;
+    private static final int MIN_TAG_LENGTH = "XX:Z:".length();
+    private static final Pattern CONTIG_NAME = Pattern.compile("\tSN:([^\t]+)");
+    private static final Pattern CONTIG_LENGTH = Pattern.compile("\tLN:([^\t]+)");
+    private static final HeaderReader<ReferenceSequences> HEADER_READER = SamFormat::readReferences;
+
+    private final boolean comparesHeaders;
 
     public SamFormat() {
-        super(SamRecord.class, MANDATORY_COLUMN_COUNT, MANDATORY_COLUMN_COUNT + 1);
+        this(true);
+    }
+
+    private SamFormat(boolean comparesHeaders) {
+        super(SamRecord.class, MANDATORY_COLUMN_COUNT + 1);
+        this.comparesHeaders = comparesHeaders;
+    }
+
+    /** Returns a format that accepts files in which a contig has different lengths. */
+    public SamFormat allowDifferentHeaders() {
+        return new SamFormat(false);
+    }
+
+    @Override
+    public void readRecords(FileSplit split, Emitter<SamRecord> output) throws IOException {
+        Optional<FileSplit> firstFile = split.findFirstFile();
+        if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
+            HEADER_READER
+                    .readHeader(split.getWholeFile())
+                    .checkSameAssembly(
+                            HEADER_READER.readFirstHeader(firstFile.get()),
+                            firstFile.get(),
+                            "SamFormat");
+        }
+        readRecords(
+                split,
+                MANDATORY_COLUMN_COUNT,
+                MANDATORY_COLUMN_COUNT + 1,
+                SamFormat::isHeaderLine,
+                output);
     }
 
     /** A string tag can end with a space. */
@@ -17,18 +59,61 @@ public final class SamFormat extends TabularFormat<SamRecord> {
         return true;
     }
 
-    @Override
-    boolean isHeaderLine(LineReader lines) {
-        return lines.startsWith('@');
+    /** A header line starts with '@' and a two-letter code. A read name can start with '@' too. */
+    private static boolean isHeaderLine(LineReader lines) {
+        return lines.startsWith('@')
+                && (lines.getLength() == 3
+                        || (lines.getLength() > 3
+                                && Character.isWhitespace(
+                                        lines.getBuffer()[lines.getStart() + 3] & 0xFF)));
+    }
+
+    private static ReferenceSequences readReferences(FileSplit file) throws IOException {
+        ReferenceSequences references = new ReferenceSequences();
+        try (LineReader lines = LineReader.open(file)) {
+            while (lines.readNonBlankLine() && isHeaderLine(lines)) {
+                if (Sequences.hasPrefix(lines, "@SQ\t")) {
+                    String line = Sequences.decodeHeaderLine(lines);
+                    Matcher name = CONTIG_NAME.matcher(line);
+                    Matcher length = CONTIG_LENGTH.matcher(line);
+                    if (name.find() && length.find()) {
+                        references.addContig(name.group(1), length.group(1));
+                    }
+                }
+            }
+        }
+        return references;
     }
 
     @Override
     SamRecord parseRecord(TabFields fields, int fieldCount) {
         byte[] bases = fields.copyBytes(9);
         byte[] qualities = fields.copyBytes(10);
-        boolean hasQualities = qualities.length != 1 || qualities[0] != '*';
-        if (hasQualities && qualities.length != bases.length) {
-            throw fields.createException(10, "* or " + bases.length + " qualities");
+        int baseCount = isAbsent(bases) ? 0 : bases.length;
+        if (!isAbsent(qualities)
+                && (qualities.length != baseCount
+                        || ByteArrays.findByteOutside(qualities, 0, baseCount, '!', '~')
+                                < baseCount)) {
+            throw fields.createException(10, "* or " + baseCount + " qualities from '!' to '~'");
+        }
+        String cigar = fields.decodeString(5);
+        if (!cigar.equals("*")) {
+            long cigarBaseCount = Cigars.countReadBases(cigar);
+            if (cigarBaseCount < 0 || (cigarBaseCount != baseCount && !isAbsent(bases))) {
+                throw fields.createException(5, "* or a CIGAR for " + baseCount + " bases");
+            }
+        }
+        String tags = fieldCount > MANDATORY_COLUMN_COUNT ? fields.decodeString(11) : "";
+        for (int start = 0; start < tags.length(); ) {
+            int tabIndex = tags.indexOf('\t', start);
+            int end = tabIndex < 0 ? tags.length() : tabIndex;
+            if (!isCompleteTag(tags, start, end)) {
+                throw fields.createException(
+                        11,
+                        "complete tags such as NM:i:0, not \"%.80s\""
+                                .formatted(tags.substring(start, end)));
+            }
+            start = end + 1;
         }
         return new SamRecord(
                 fields.decodeString(0),
@@ -36,12 +121,46 @@ public final class SamFormat extends TabularFormat<SamRecord> {
                 fields.decodeString(2),
                 (int) fields.parseInteger(3, 0, Integer.MAX_VALUE),
                 (int) fields.parseInteger(4, 0, 0xFF),
-                fields.decodeString(5),
+                cigar,
                 fields.decodeString(6),
                 (int) fields.parseInteger(7, 0, Integer.MAX_VALUE),
                 (int) fields.parseInteger(8, -Integer.MAX_VALUE, Integer.MAX_VALUE),
                 bases,
                 qualities,
-                fieldCount > MANDATORY_COLUMN_COUNT ? fields.decodeString(11) : "");
+                tags);
+    }
+
+    private static boolean isAbsent(byte[] column) {
+        return column.length == 1 && column[0] == '*';
+    }
+
+    private static boolean isCompleteTag(String tags, int start, int end) {
+        int valueStart = start + MIN_TAG_LENGTH;
+        int valueLength = end - valueStart;
+        return valueLength >= 0
+                && switch (tags.charAt(start + 3)) {
+                    case 'Z' -> true;
+                    case 'H' -> valueLength % 2 == 0;
+                    case 'A', 'a', 'c', 'C', 'f', 'd' -> valueLength > 0;
+                    case 'i', 'I' ->
+                            valueLength > 0
+                                    && (valueLength < 10
+                                            || isInteger(tags.substring(valueStart, end)));
+                    case 'B' ->
+                            valueLength > 0
+                                    && "cCsSiIf".indexOf(tags.charAt(valueStart)) >= 0
+                                    && (valueLength == 1 || tags.charAt(valueStart + 1) == ',');
+                    default -> false;
+                };
+    }
+
+    /** Tests for a signed or unsigned 32-bit integer. */
+    private static boolean isInteger(String text) {
+        try {
+            long value = Long.parseLong(text.strip());
+            return value >= Integer.MIN_VALUE && value <= 0xFFFF_FFFFL;
+        } catch (NumberFormatException _) {
+            return false;
+        }
     }
 }

@@ -1,9 +1,11 @@
 package io.spotline.genomics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spotline.api.ByteArrays;
 import io.spotline.api.LineReader;
 
-/** Validation that FASTQ and FASTA share. */
+/** Operations on lines that the text formats share. */
 final class Sequences {
     private Sequences() {}
 
@@ -22,6 +24,16 @@ final class Sequences {
         String text =
                 value >= ' ' && value <= '~' ? "'" + (char) value + "'" : "0x%02X".formatted(value);
         return text + " in column " + (index - lines.getStart() + 1);
+    }
+
+    static boolean hasPrefix(LineReader lines, String asciiPrefix) {
+        int length = Math.min(lines.getLength(), asciiPrefix.length());
+        return new String(lines.getBuffer(), lines.getStart(), length, UTF_8).equals(asciiPrefix);
+    }
+
+    /** Decodes the current line with replacement characters, because no record has its text. */
+    static String decodeHeaderLine(LineReader lines) {
+        return new String(lines.getBuffer(), lines.getStart(), lines.getLength(), UTF_8);
     }
 
     private static boolean isBase(byte value) {

@@ -6,28 +6,32 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.TabFields;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A format of one tab-separated record per line, among header lines that are skipped. */
 abstract class TabularFormat<T> implements InputFormat<T> {
     private final Class<T> recordType;
-    private final int minFieldCount;
     private final int maxFieldCount;
 
     /** Columns after the first {@code maxFieldCount - 1} form one field. */
-    TabularFormat(Class<T> recordType, int minFieldCount, int maxFieldCount) {
+    TabularFormat(Class<T> recordType, int maxFieldCount) {
         this.recordType = recordType;
-        this.minFieldCount = minFieldCount;
         this.maxFieldCount = maxFieldCount;
     }
-
-    abstract boolean isHeaderLine(LineReader lines);
 
     abstract T parseRecord(TabFields fields, int fieldCount);
 
     /** Returns whether spaces at the end of a line belong to the last value. */
     boolean keepsTrailingSpaces() {
         return false;
+    }
+
+    /**
+     * Splits the current line into at most {@code maxFieldCount} fields, and returns their number.
+     */
+    int splitLine(TabFields fields, int maxFieldCount) {
+        return fields.splitLine(maxFieldCount);
     }
 
     @Override
@@ -40,24 +44,24 @@ abstract class TabularFormat<T> implements InputFormat<T> {
         return true;
     }
 
-    @Override
-    public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        readRecords(split, minFieldCount, maxFieldCount, output);
-    }
-
     /** Rejects a record unless it has {@code minCount} to {@code maxCount} fields. */
-    final void readRecords(FileSplit split, int minCount, int maxCount, Emitter<T> output)
+    final void readRecords(
+            FileSplit split,
+            int minCount,
+            int maxCount,
+            Predicate<LineReader> isHeaderLine,
+            Emitter<T> output)
             throws IOException {
         try (LineReader lines = LineReader.open(split)) {
             TabFields fields = new TabFields(lines);
             while (lines.readNonBlankLine()) {
-                if (isHeaderLine(lines)) {
+                if (isHeaderLine.test(lines)) {
                     continue;
                 }
                 if (!keepsTrailingSpaces()) {
                     lines.stripTrailingSpaces();
                 }
-                int fieldCount = fields.splitLine(maxFieldCount);
+                int fieldCount = splitLine(fields, maxFieldCount);
                 if (fieldCount < minCount || fieldCount > maxCount) {
                     throw lines.createException(
                             "found %d tab-separated columns, expected %s%d"

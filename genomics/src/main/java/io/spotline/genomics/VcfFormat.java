@@ -3,36 +3,81 @@ package io.spotline.genomics;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
-import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TabFields;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
-/** Text VCF. Every record must have the columns of the {@code #CHROM} line. */
+/**
+ * Text VCF. Every record must have the columns of the {@code #CHROM} line. Records identify samples
+ * by index, so all files of a source must have the same samples in the same order.
+ */
 public final class VcfFormat extends TabularFormat<VcfRecord> {
-    private static final int FIXED_COLUMN_COUNT = 8;
-    private static final int FIRST_SAMPLE_INDEX = 9;
+    private static final HeaderReader<VcfHeader> HEADER_READER = VcfHeader::readHeader;
+
+    private final boolean comparesHeaders;
 
     public VcfFormat() {
-        super(VcfRecord.class, FIXED_COLUMN_COUNT, Integer.MAX_VALUE);
+        this(true);
+    }
+
+    private VcfFormat(boolean comparesHeaders) {
+        super(VcfRecord.class, Integer.MAX_VALUE);
+        this.comparesHeaders = comparesHeaders;
+    }
+
+    /** Returns a format that accepts files with different samples or references. */
+    public VcfFormat allowDifferentHeaders() {
+        return new VcfFormat(false);
     }
 
     @Override
     public void readRecords(FileSplit split, Emitter<VcfRecord> output) throws IOException {
-        int columnCount = readColumnCount(split.getWholeFile());
-        readRecords(split, columnCount, columnCount, output);
+        VcfHeader header = HEADER_READER.readHeader(split.getWholeFile());
+        Optional<FileSplit> firstFile = split.findFirstFile();
+        if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
+            header.checkCompatibility(
+                    HEADER_READER.readFirstHeader(firstFile.get()), firstFile.get());
+        }
+        int columnCount = header.columns().size();
+        readRecords(
+                split, columnCount, columnCount, lines -> checkHeaderLine(lines, header), output);
     }
 
-    @Override
-    boolean isHeaderLine(LineReader lines) {
-        return lines.startsWith('#');
+    /**
+     * Returns whether the current line is a header line. Concatenated files have several headers.
+     */
+    private static boolean checkHeaderLine(LineReader lines, VcfHeader header) {
+        if (!lines.startsWith('#')) {
+            return false;
+        }
+        List<String> columns = VcfHeader.parseColumns(lines);
+        if (!columns.isEmpty()
+                && !VcfHeader.getSamples(columns).equals(VcfHeader.getSamples(header.columns()))) {
+            throw lines.createException(
+                    "the samples differ from those of the file's first #CHROM line");
+        }
+        return true;
     }
 
     @Override
     VcfRecord parseRecord(TabFields fields, int fieldCount) {
-        String[] samples = new String[Math.max(0, fieldCount - FIRST_SAMPLE_INDEX)];
+        String format = decodeOptional(fields, 8);
+        String[] samples = new String[Math.max(0, fieldCount - VcfHeader.FIRST_SAMPLE_INDEX)];
+        int keyCount = format == null ? Integer.MAX_VALUE : countValues(format);
+        boolean hasGenotype = format != null && (format.equals("GT") || format.startsWith("GT:"));
         for (int index = 0; index < samples.length; index++) {
-            samples[index] = fields.decodeString(FIRST_SAMPLE_INDEX + index);
+            int fieldIndex = VcfHeader.FIRST_SAMPLE_INDEX + index;
+            String sample = fields.decodeString(fieldIndex);
+            if (hasGenotype && !startsWithGenotype(sample)) {
+                throw fields.createException(fieldIndex, "a genotype such as 0/1");
+            }
+            if ((sample.isEmpty() && index == samples.length - 1)
+                    || countValues(sample) > keyCount) {
+                throw fields.createException(
+                        fieldIndex, "the values of FORMAT " + fields.decodeString(8));
+            }
+            samples[index] = sample;
         }
         return new VcfRecord(
                 fields.decodeString(0),
@@ -43,21 +88,30 @@ public final class VcfFormat extends TabularFormat<VcfRecord> {
                 fields.isNull(5) ? null : fields.parseDouble(5),
                 decodeOptional(fields, 6),
                 decodeOptional(fields, 7),
-                decodeOptional(fields, 8),
+                format,
                 List.of(samples));
     }
 
-    private static int readColumnCount(FileSplit file) throws IOException {
-        try (LineReader lines = LineReader.open(file)) {
-            TabFields fields = new TabFields(lines);
-            while (lines.readNonBlankLine() && lines.startsWith('#')) {
-                int columnCount = fields.splitLine();
-                if (columnCount >= FIXED_COLUMN_COUNT && fields.decodeString(0).equals("#CHROM")) {
-                    return columnCount;
-                }
-            }
+    private static int countValues(String column) {
+        int valueCount = 1;
+        for (int index = 0; index < column.length(); index++) {
+            valueCount += column.charAt(index) == ':' ? 1 : 0;
         }
-        throw new MalformedRecordException(
-                "the VCF header lacks a #CHROM line with at least 8 tab-separated columns");
+        return valueCount;
+    }
+
+    /** Tests for separated alleles. Since VCF 4.4, a separator can also precede the first one. */
+    private static boolean startsWithGenotype(String sample) {
+        boolean followsAllele = false;
+        for (int index = 0; index < sample.length() && sample.charAt(index) != ':'; index++) {
+            char character = sample.charAt(index);
+            boolean isAllele = character == '.' || (character >= '0' && character <= '9');
+            boolean isSeparator = character == '/' || character == '|';
+            if (!isAllele && !(isSeparator && (followsAllele || index == 0))) {
+                return false;
+            }
+            followsAllele = isAllele;
+        }
+        return followsAllele;
     }
 }

@@ -22,6 +22,7 @@ import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 
 class BamFormatTest {
+    private static final int CONTIG_COUNT = 25;
     private static final List<String> LINES =
             List.of(
                     "r1\t99\tchr1\t7\t60\t1S2M1I1M\t=\t9\t6\tACGTN\t@II!~\tRG:Z:a b\tNM:i:-300",
@@ -49,6 +50,31 @@ class BamFormatTest {
                         + "\t*";
 
         assertThat(readLines(encodeBam(List.of(line, line)), 100_000)).containsExactly(line, line);
+    }
+
+    @Test
+    void splitsInsideCigarThatResemblesFixedFields() throws IOException {
+        // As integers, these operations are a block size, two loci, lengths and a one-byte name.
+        String cigar = "20M1I1M16D1M1I1M1D1M2I".repeat(3) + "1M";
+        String line = "r\t0\tchr1\t1\t0\t" + cigar + "\t*\t0\t0\t" + "A".repeat(85) + "\t*";
+        List<String> lines = List.of(line, line, line);
+        byte[] bytes = encodeBam(lines);
+
+        for (int splitBytes = 1; splitBytes <= bytes.length; splitBytes++) {
+            assertThat(readLines(bytes, splitBytes))
+                    .as("splitBytes=%d", splitBytes)
+                    .isEqualTo(lines);
+        }
+    }
+
+    @Test
+    void rejectsCigarThatContradictsBases() {
+        byte[] bytes = encodeBam(List.of("r\t0\tchr1\t1\t0\t2M\t*\t0\t0\tAC\tII"));
+        // One byte of bases and two of qualities follow the operation.
+        bytes[bytes.length - 7] = 3 << 4;
+
+        assertThatThrownBy(() -> readLines(bytes, WHOLE_FILE))
+                .hasMessageContaining("CIGAR 3M of read r is not for 2 bases");
     }
 
     @Test
@@ -103,9 +129,10 @@ class BamFormatTest {
         BinaryCodec output = new BinaryCodec(bytes);
         output.writeBytes("BAM\1".getBytes(UTF_8));
         output.writeString("@HD\tVN:1.6\n", true, false);
-        output.writeInt(2);
+        output.writeInt(CONTIG_COUNT);
         SAMFileHeader header = new SAMFileHeader();
-        for (String contig : List.of("chr1", "chr2")) {
+        for (int number = 1; number <= CONTIG_COUNT; number++) {
+            String contig = "chr" + number;
             header.addSequence(new SAMSequenceRecord(contig, 1_000_000));
             output.writeString(contig, true, true);
             output.writeInt(1_000_000);

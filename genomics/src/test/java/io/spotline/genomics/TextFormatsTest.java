@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextFormatsTest {
     private static final String SAM_LINE =
@@ -155,6 +156,83 @@ class TextFormatsTest {
     }
 
     @Test
+    void readsSpaceSeparatedBed() throws IOException {
+        assertThat(readRecords(new BedFormat(), "chr1 1 2\n chr1  3 4 g 0 + 5  6 \n", 5))
+                .containsExactly(
+                        new BedRecord("chr1", 1, 2, null, null, null, null),
+                        new BedRecord("chr1", 3, 4, "g", "0", "+", "5\t6"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "R",
+                "RG:Z",
+                "NM:i:",
+                "NM:i:99999999999",
+                "XH:H:A",
+                "XB:B:",
+                "XB:B:q,1",
+                "XB:B:c1",
+                "XQ:q:1",
+                "\tAS:i:1"
+            })
+    void rejectsIncompleteSamTag(String tag) {
+        assertRejected(new SamFormat(), SAM_LINE + "\t" + tag, "expected complete tags");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"9M", "4", "M", "", "4Q", "4M1", "2M2D"})
+    void rejectsCigarThatContradictsBases(String cigar) {
+        assertRejected(new SamFormat(), SAM_LINE.replace("4M", cigar), "a CIGAR for 4 bases");
+    }
+
+    @Test
+    void readsUnusualSamLinesThatSamtoolsAccepts() throws IOException {
+        List<String> lines =
+                List.of(
+                        SAM_LINE + "\tXZ:Z:\tXB:B:c\tXI:i:4294967295\t",
+                        SAM_LINE.replace("4M", "2H1S1=1X5N1I"),
+                        SAM_LINE.replace("ACGT\t@III", "*\t*"),
+                        "@read" + SAM_LINE);
+
+        assertThat(readRecords(new SamFormat(), String.join("\n", lines), WHOLE_FILE))
+                .map(SamRecord::formatLine)
+                .isEqualTo(lines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1/", "1|", "x", "1//1", "1/1:3"})
+    void rejectsIncompleteVcfSample(String sample) {
+        assertRejected(
+                new VcfFormat(),
+                VCF_HEADER + "1\t5\t.\tA\tC\t.\t.\t.\tGT\t0/0\t" + sample,
+                "line 3: column 11");
+    }
+
+    @Test
+    void acceptsConcatenatedVcfFilesOnlyWithSameSamples() throws IOException {
+        String vcf = VCF_HEADER + "1\t5\t.\tA\tC\t.\t.\t.\tGT:DP\t|0|1\t./.:3\n";
+
+        assertThat(readRecords(new VcfFormat(), vcf + vcf, 20)).hasSize(2);
+        assertRejected(
+                new VcfFormat(), vcf + vcf.replace("a\tb", "b\ta"), "line 5: the samples differ");
+    }
+
+    @Test
+    void namesReadOfBadFastqRecordInLaterSplit() {
+        String record = "@a 1\nACGT\n+\nIIII\n";
+
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        new FastqFormat(),
+                                        record.repeat(5) + "@b 2\nACGT\n+\nIII\n" + record,
+                                        30))
+                .hasMessageEndingWith("found 3 qualities for 4 bases (read \"b 2\")");
+    }
+
+    @Test
     void readsFastqRecordLongerThanSplits() throws IOException {
         String record = "@r\n" + "A".repeat(200_000) + "\n+\n" + "@".repeat(200_000) + "\n";
 
@@ -175,7 +253,7 @@ class TextFormatsTest {
                 "createWindowFormat");
         assertRejected(
                 new BedFormat(),
-                "chr1 0 5\n",
+                "chr1,0,5\n",
                 "found 1 tab-separated columns, expected at least 3");
         assertRejected(
                 new BedFormat(), "chr1\t9\t5\n", "column 3 is \"5\", expected an integer from 9");
