@@ -15,7 +15,7 @@ import java.util.regex.PatternSyntaxException;
  */
 record GlobPattern(String literalPrefix, boolean isLiteral, boolean isRecursive, Pattern regex) {
     private static final int MAX_ALTERNATIVE_COUNT = 10_000;
-    private static final String NOT_HIDDEN = "(?![._])";
+    private static final String NOT_HIDDEN = "(?!\\.)";
 
     /** Returns the globs that the braces of {@code glob} stand for. */
     static List<String> expandBraces(String glob) {

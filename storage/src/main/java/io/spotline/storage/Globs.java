@@ -2,6 +2,7 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,15 +10,17 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Expands globs to pinned objects.
  *
  * <p>{@code *}, {@code ?} and {@code [a-z]} match within a name, {@code **} matches across
  * directories, <code>{a,b}</code> gives alternatives, and a backslash escapes a character. No
- * wildcard matches the leading {@code .} or {@code _} of a name. A matched directory stands for the
- * files in it. A committed S3 output appears with the paths that its manifest lists.
+ * wildcard matches the leading {@code .} of a name, a marker or a temporary file. A matched
+ * directory stands for the files in it. A committed S3 output appears with the paths that its
+ * manifest lists.
+ *
+ * <p>A glob that would leave out a file that may be data is refused.
  */
 public final class Globs {
     /** Real and manifest-listed entries. A key of {@code objects} is the URI that globs match. */
@@ -26,7 +29,12 @@ public final class Globs {
 
     private final ObjectStore store;
     private final SortedMap<String, ObjectInfo> matches = new TreeMap<>(StorageUris.NAME_ORDER);
+    // Files that may be data, and that the glob does not select unless they are in matches too.
+    private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
     private final Map<String, Optional<OutputManifest>> manifestsByOutputUri = new HashMap<>();
+    // The state of the current alternative.
+    private InputNames names = new InputNames("");
+    private boolean hasMatch;
 
     private Globs(ObjectStore store) {
         this.store = store;
@@ -36,23 +44,37 @@ public final class Globs {
      * Returns the objects that match {@code glob}, each once and in name order; possibly none.
      *
      * @param glob an absolute URI, as from {@link StorageUris#resolveGlob}
-     * @throws IllegalArgumentException if {@code glob} is malformed
+     * @throws IllegalArgumentException if {@code glob} is malformed or would omit a data file
+     * @throws ObjectNotFoundException if only some of its alternatives exist
      */
     public static List<ObjectInfo> expandGlob(ObjectStore store, String glob) throws IOException {
         Globs expansion = new Globs(store);
+        // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
+        // all.
+        Map<String, Boolean> hasMatchByPrefix = new LinkedHashMap<>();
         try {
             for (String alternative : GlobPattern.expandBraces(glob)) {
-                if (StorageUris.isS3Uri(alternative)) {
-                    String bucketUri = "s3://" + StorageUris.getBucket(alternative) + "/";
-                    expansion.addMatches(bucketUri, StorageUris.getKey(alternative));
-                } else {
-                    String path = StorageUris.getPath(alternative).toString();
-                    expansion.addMatches("file:///", path.substring(1));
-                }
+                GlobPattern pattern = GlobPattern.compileGlob(alternative);
+                hasMatchByPrefix.merge(
+                        pattern.literalPrefix() + (pattern.isLiteral() ? "" : "*"),
+                        expansion.addAlternative(alternative),
+                        Boolean::logicalOr);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "glob=" + glob + " is invalid: " + e.getMessage(), e);
+        }
+        for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
+            if (!expansion.matches.containsKey(omission.getKey())) {
+                throw new IllegalArgumentException(
+                        "glob=%s would skip %s, %s"
+                                .formatted(glob, omission.getKey(), omission.getValue()));
+            }
+        }
+        for (Map.Entry<String, Boolean> prefix : hasMatchByPrefix.entrySet()) {
+            if (!prefix.getValue() && !expansion.matches.isEmpty()) {
+                throw new ObjectNotFoundException(prefix.getKey(), null);
+            }
         }
         for (ObjectInfo object : expansion.matches.values()) {
             checkRegularFile(object);
@@ -67,10 +89,22 @@ public final class Globs {
         }
     }
 
+    /** Returns whether {@code glob}, which has no braces, matches a file. */
+    private boolean addAlternative(String glob) throws IOException {
+        names = new InputNames(glob);
+        hasMatch = false;
+        if (StorageUris.isS3Uri(glob)) {
+            addMatches("s3://" + StorageUris.getBucket(glob) + "/", StorageUris.getKey(glob));
+        } else {
+            addMatches("file:///", StorageUris.getPath(glob).toString().substring(1));
+        }
+        return hasMatch;
+    }
+
     /** Matches the first segment of {@code glob} in {@code directoryUri}, which ends in a slash. */
     private void addMatches(String directoryUri, String glob) throws IOException {
         if (glob.isEmpty()) {
-            addObjects(directoryUri, GlobPattern.compileGlob("*"));
+            addDirectory(directoryUri);
             return;
         }
         String[] segments = glob.split("/", 2);
@@ -78,8 +112,7 @@ public final class Globs {
         GlobPattern pattern = GlobPattern.compileGlob(segments[0]);
         String prefix = directoryUri + pattern.literalPrefix();
         if (pattern.isRecursive()) {
-            addObjects(
-                    directoryUri, GlobPattern.compileGlob(glob.endsWith("/") ? glob + "*" : glob));
+            addRecursiveMatches(directoryUri, glob);
             return;
         }
         if (pattern.isLiteral() && !isLastSegment) {
@@ -89,30 +122,91 @@ public final class Globs {
         Optional<ObjectInfo> object =
                 pattern.isLiteral() ? store.findObject(prefix) : Optional.empty();
         if (object.isPresent()) {
-            matches.put(prefix, object.get());
-            return;
+            addFile(prefix, object.get());
+            // On S3, an empty object can stand for the directory of the same name.
+            if (object.get().length() > 0 || !StorageUris.isS3Uri(prefix)) {
+                return;
+            }
         }
-        Listing listing =
-                isLastSegment
-                        ? addObjects(directoryUri, pattern)
-                        : listEntries(directoryUri, pattern);
+        Listing listing = listEntries(directoryUri, pattern);
+        for (Map.Entry<String, ObjectInfo> file : listing.objects().entrySet()) {
+            if (isLastSegment
+                    && pattern.matchesPath(file.getKey().substring(directoryUri.length()))) {
+                addFile(file.getKey(), file.getValue());
+            }
+        }
         for (String uri : listing.directoryUris()) {
-            if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))) {
+            if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
+                    && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
                 addMatches(uri, isLastSegment ? "" : segments[1]);
             }
         }
     }
 
-    private Listing addObjects(String directoryUri, GlobPattern pattern) throws IOException {
-        Listing listing = listEntries(directoryUri, pattern);
+    private void addDirectory(String directoryUri) throws IOException {
+        GlobPattern anyName = GlobPattern.compileGlob("*");
+        Listing listing = listEntries(directoryUri, anyName);
         listing.objects()
                 .forEach(
                         (uri, object) -> {
-                            if (pattern.matchesPath(uri.substring(directoryUri.length()))) {
-                                matches.put(uri, object);
+                            if (anyName.matchesPath(uri.substring(directoryUri.length()))) {
+                                addFile(uri, object);
                             }
                         });
-        return listing;
+        GlobPattern anyPath = GlobPattern.compileGlob("**");
+        for (String subdirectoryUri : listing.directoryUris()) {
+            if (!subdirectoryUri.startsWith(".", directoryUri.length())
+                    && names.classifyFile(subdirectoryUri, 1) != InputNames.Kind.AUXILIARY) {
+                listEntries(subdirectoryUri, anyPath)
+                        .objects()
+                        .forEach(
+                                (uri, object) -> {
+                                    if (anyPath.matchesPath(uri.substring(directoryUri.length()))) {
+                                        recordNestedFile(uri, object);
+                                    }
+                                });
+            }
+        }
+    }
+
+    private void addRecursiveMatches(String directoryUri, String glob) throws IOException {
+        String directoryPrefix = glob.endsWith("/") ? glob : glob + "/";
+        GlobPattern file = GlobPattern.compileGlob(glob);
+        GlobPattern fileInDirectory = GlobPattern.compileGlob(directoryPrefix + "*");
+        GlobPattern nestedFile = GlobPattern.compileGlob(directoryPrefix + "**");
+        listEntries(directoryUri, file)
+                .objects()
+                .forEach(
+                        (uri, object) -> {
+                            String path = uri.substring(directoryUri.length());
+                            if (file.matchesPath(path) || fileInDirectory.matchesPath(path)) {
+                                addFile(uri, object);
+                            } else if (nestedFile.matchesPath(path)) {
+                                recordNestedFile(uri, object);
+                            }
+                        });
+    }
+
+    private void addFile(String uri, ObjectInfo object) {
+        switch (names.classifyFile(uri, object.length())) {
+            case DATA -> {
+                matches.put(uri, object);
+                hasMatch = true;
+            }
+            case AMBIGUOUS ->
+                    omissionCausesByUri.put(
+                            uri,
+                            "because a name in its path starts with '_'; write {*,_name} to read it, or [!_]* to exclude it");
+            case AUXILIARY -> {}
+        }
+    }
+
+    private void recordNestedFile(String uri, ObjectInfo object) {
+        if (names.classifyFile(uri, object.length()) != InputNames.Kind.AUXILIARY) {
+            omissionCausesByUri.put(
+                    uri,
+                    "which is in a subdirectory of a matched directory; write DIRECTORY/** to read every level, or match the files by name, as in DIRECTORY/*.txt");
+        }
     }
 
     private Listing listEntries(String directoryUri, GlobPattern pattern) throws IOException {
@@ -128,19 +222,15 @@ public final class Globs {
         if (!StorageUris.isS3Uri(prefix)) {
             return listing;
         }
-        // An S3 output has no real entry with a visible name, so only then can the prefix be in
-        // one.
-        boolean hasVisibleEntry =
-                Stream.concat(listing.objects().keySet().stream(), listing.directoryUris().stream())
-                        .anyMatch(
-                                uri ->
-                                        !uri.startsWith("_", directoryUri.length())
-                                                && !uri.startsWith(".", directoryUri.length()));
-        if (!hasVisibleEntry) {
-            addEnclosingOutput(directoryUri, prefix, pattern.isRecursive(), listing);
+        if (pattern.literalPrefix().isEmpty()
+                && !listing.objects().containsKey(OutputLayout.getManifestUri(directoryUri))) {
+            // The listing would include a manifest, so no request for it is needed.
+            manifestsByOutputUri.putIfAbsent(directoryUri, Optional.empty());
         }
+        addEnclosingOutputs(directoryUri, prefix, pattern.isRecursive(), listing);
         for (ObjectInfo object : page.objects()) {
-            if (StorageUris.getFileName(object.uri()).equals(OutputLayout.MANIFEST_NAME)) {
+            if (StorageUris.getFileName(object.uri()).equals(OutputLayout.MANIFEST_NAME)
+                    && !object.uri().equals(OutputLayout.getManifestUri(directoryUri))) {
                 String outputUri = object.uri().substring(0, object.uri().lastIndexOf('/') + 1);
                 addOutput(outputUri, prefix, pattern.isRecursive(), listing);
             }
@@ -148,33 +238,42 @@ public final class Globs {
         return listing;
     }
 
-    private void addEnclosingOutput(
+    /** Outputs can be nested, and can have real objects beside the files of their manifests. */
+    private void addEnclosingOutputs(
             String directoryUri, String prefix, boolean recursive, Listing listing)
             throws IOException {
         for (int index = directoryUri.length() - 1;
                 index > "s3://".length();
                 index = directoryUri.lastIndexOf('/', index - 1)) {
+            String outputUri = directoryUri.substring(0, index + 1);
             try {
-                if (addOutput(directoryUri.substring(0, index + 1), prefix, recursive, listing)) {
-                    return;
+                findManifest(outputUri);
+            } catch (StoreAccessDeniedException e) {
+                if (listing.objects().containsKey(OutputLayout.getManifestUri(outputUri))) {
+                    throw e;
                 }
-            } catch (StoreAccessDeniedException _) {
                 // Credentials can be limited to a prefix below this directory.
-                return;
+                manifestsByOutputUri.put(outputUri, Optional.empty());
             }
+            addOutput(outputUri, prefix, recursive, listing);
         }
     }
 
-    /** Adds the files under {@code prefix}; returns false if {@code outputUri} is no output. */
-    private boolean addOutput(String outputUri, String prefix, boolean recursive, Listing listing)
-            throws IOException {
+    private Optional<OutputManifest> findManifest(String outputUri) throws IOException {
         Optional<OutputManifest> manifest = manifestsByOutputUri.get(outputUri);
         if (manifest == null) {
             manifest = OutputManifest.findManifest(store, outputUri);
             manifestsByOutputUri.put(outputUri, manifest);
         }
+        return manifest;
+    }
+
+    /** Adds the files under {@code prefix} if {@code outputUri} is an output. */
+    private void addOutput(String outputUri, String prefix, boolean recursive, Listing listing)
+            throws IOException {
+        Optional<OutputManifest> manifest = findManifest(outputUri);
         if (manifest.isEmpty()) {
-            return false;
+            return;
         }
         String pathPrefix = prefix.substring(Math.min(prefix.length(), outputUri.length()));
         new OutputReader(store)
@@ -189,6 +288,5 @@ public final class Globs {
                                 listing.directoryUris().add(uri.substring(0, slashIndex + 1));
                             }
                         });
-        return true;
     }
 }

@@ -198,12 +198,12 @@ abstract class ObjectStoreContract {
                 "a/_tmp/4.gz",
                 "b/1.gz");
         assertThat(expandGlob("*.gz")).containsExactly("a.gz");
-        assertThat(expandGlob("a")).containsExactly("a/1.gz", "a/2.txt");
-        assertThat(expandGlob("a/")).containsExactly("a/1.gz", "a/2.txt");
+        assertThat(expandGlob("b")).containsExactly("b/1.gz");
+        assertThat(expandGlob("b/")).containsExactly("b/1.gz");
         assertThat(expandGlob("?/1.gz")).containsExactly("a/1.gz", "b/1.gz");
         assertThat(expandGlob("**/*.gz")).containsExactly("a.gz", "a/1.gz", "a/x/3.gz", "b/1.gz");
         assertThat(expandGlob("a/**")).containsExactly("a/1.gz", "a/2.txt", "a/x/3.gz");
-        assertThat(expandGlob("{b,a,{a,c}}/[0-1].*")).containsExactly("a/1.gz", "b/1.gz");
+        assertThat(expandGlob("{b,a,{a,b}}/[0-1].*")).containsExactly("a/1.gz", "b/1.gz");
         assertThat(expandGlob("a/[!1].*")).containsExactly("a/2.txt");
         assertThat(expandGlob("a/_S*")).containsExactly("a/_SUCCESS");
         assertThat(expandGlob("absent/*")).isEmpty();
@@ -212,6 +212,61 @@ abstract class ObjectStoreContract {
                     .isThrownBy(() -> expandGlob(glob))
                     .withMessageContaining(glob);
         }
+    }
+
+    @Test
+    void refusesGlobThatWouldSkipDataFile() throws IOException {
+        putObjects("a/1", "a/day=1/2", "b/1", "b/_old/2");
+        for (String glob : List.of("a", "a/", "[a]", "**/a")) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining("a/day=1/2, which is in a subdirectory");
+        }
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> expandGlob("b/**"))
+                .withMessageContaining("b/_old/2, because");
+        assertThat(expandGlob("{a,a/day=1}")).containsExactly("a/1", "a/day=1/2");
+        assertThat(expandGlob("**/day=1")).containsExactly("a/day=1/2");
+        assertThat(expandGlob("b/{*,_old}")).containsExactly("b/1", "b/_old/2");
+        assertThat(expandGlob("b/[!_]*")).containsExactly("b/1");
+    }
+
+    @Test
+    void refusesAbsentAlternative() throws IOException {
+        putObjects("a.txt", "a/1.txt");
+        for (String glob : List.of("{a,b}.txt", "{a,b}/*.txt", "{a,b}*.txt")) {
+            assertThatThrownBy(() -> expandGlob(glob))
+                    .isInstanceOf(ObjectNotFoundException.class)
+                    .hasMessageContaining(base + "b");
+        }
+        assertThat(expandGlob("*.{txt,tsv}")).containsExactly("a.txt");
+    }
+
+    @Test
+    void readsPartitionDirectoriesButNoMarkerOrTemporaryFile() throws IOException {
+        putObjects(
+                "_batch=1/0",
+                "batch=2/0",
+                "batch=2/1.tmp",
+                "batch=2/0~",
+                "batch=2/2._COPYING_",
+                "batch=2/_SUCCESS",
+                "batch=2/_temporary/0/3",
+                "batch=2_$folder$");
+        store.putBytes(base + "_READY", new byte[0]);
+        assertThat(expandGlob("**")).containsExactly("_batch=1/0", "batch=2/0");
+        assertThat(expandGlob("*")).containsExactly("_batch=1/0", "batch=2/0");
+        assertThat(expandGlob("*/*.tmp")).containsExactly("batch=2/1.tmp");
+    }
+
+    @Test
+    void findsOutputInWhichAnotherJobHasWritten() throws IOException {
+        finishJob(store, writeAttempts(store, base + "runs/monday", 1));
+        finishJob(store, writeAttempts(store, base + "runs/tuesday", 2));
+        finishJob(store, writeAttempts(store, base + "runs/monday/counts-2", 3));
+        assertThat(expandGlob("runs/*/counts")).hasSize(6);
+        assertThat(expandGlob("runs/*/counts/part-*")).hasSize(6);
+        assertThat(expandGlob("runs/**/part-*")).hasSize(9);
     }
 
     @Test
