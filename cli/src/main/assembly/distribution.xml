@@ -100,5 +100,27 @@
       </includes>
       <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
     </dependencySet>
+    <!-- Loading these in place avoids the temporary directory, which can be mounted noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>com.fulcrumgenomics:jlibdeflate</include>
+        <include>com.github.luben:zstd-jni</include>
+        <include>at.yawk.lz4:lz4-java</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>org.apache.ratis:ratis-thirdparty-misc</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>native/linux-*/*.so</include>
+          <include>**/linux/amd64/*.so</include>
+          <include>**/linux/aarch64/*.so</include>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>
