@@ -17,7 +17,10 @@ that guesses wrongly can skip or repeat records while the job succeeds.
 | --- | --- | --- |
 | BGZF | The first block header at or after the offset | A member must end exactly there. Costs one more request per split. |
 | FASTQ | A line with `@`, and `+` two lines later | The first record past the split must be a valid four-line record. |
-| BAM | Plausible fixed fields and read name | No offset before the next true record may be plausible. |
+| BAM | A record that decodes, followed by plausible fixed fields or the end of the file | No offset before the next true record may pass that test. |
+
+The first BAM guess tested only the fixed fields and the read name. The operations of a long CIGAR are small
+integers and pass that test (`20M1I1M16D1M1I1M1D1M2I` does, with 25 contigs), so valid long-read files were refused.
 
 Wrapped FASTQ is therefore rejected in a split file. CSV is never split, because quotes cannot be
 resolved locally.
