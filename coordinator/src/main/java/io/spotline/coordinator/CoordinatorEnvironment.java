@@ -2,9 +2,9 @@ package io.spotline.coordinator;
 
 import io.spotline.coordinator.leader.LeaderContext;
 import io.spotline.coordinator.replication.RaftSettings;
-import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import io.spotline.storage.ObjectStore;
 import java.time.Duration;
 import java.time.InstantSource;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.protocol.CoordinatorAddress;
-import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;

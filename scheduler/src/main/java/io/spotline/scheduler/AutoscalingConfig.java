@@ -33,7 +33,7 @@ public record AutoscalingConfig(int maxWorkerCount, Duration workerStartupTime) 
         return maxWorkerCount > 0;
     }
 
-    double getStartupSeconds() {
+    public double getStartupSeconds() {
         return workerStartupTime.toNanos() / 1e9;
     }
 }

@@ -21,7 +21,7 @@ public enum PolicyKind {
     COPIES_3;
 
     /** Returns the copy count of a fixed policy; 0 if it neither copies nor drains. */
-    int getFixedCopyCount() {
+    public int getFixedCopyCount() {
         return switch (this) {
             case COPIES_2 -> 2;
             case COPIES_3 -> 3;
@@ -29,7 +29,7 @@ public enum PolicyKind {
         };
     }
 
-    boolean makesCopies() {
+    public boolean makesCopies() {
         return this == ADAPTIVE || getFixedCopyCount() > 0;
     }
 

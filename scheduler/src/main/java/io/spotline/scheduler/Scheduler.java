@@ -13,22 +13,22 @@ import java.util.Optional;
  * <p>{@code nowMicros} counts from the Unix epoch and never decreases within one instance.
  */
 public interface Scheduler {
-    void handleEvent(long nowMicros, SchedulerEvent event);
+    public void handleEvent(long nowMicros, SchedulerEvent event);
 
     /** Returns the commands that follow from the events so far, to be executed in order. */
-    List<SchedulerCommand> schedule(long nowMicros);
+    public List<SchedulerCommand> schedule(long nowMicros);
 
     /**
      * Returns the report of a job whose {@code job_submitted} record was delivered and whose {@code
      * job_ended} record was not. The caller completes or cancels a job by proposing this report,
      * with another state, as {@code job_ended}.
      */
-    Optional<JobReport> createJobReport(long jobId, long nowMicros);
+    public Optional<JobReport> createJobReport(long jobId, long nowMicros);
 
-    List<WorkerStatus> createWorkerStatuses(long nowMicros);
+    public List<WorkerStatus> createWorkerStatuses(long nowMicros);
 
     /** Returns the number of workers that the jobs can use, or 0 while that is unknown. */
-    default int getUsableWorkerCount() {
+    public default int getUsableWorkerCount() {
         return 0;
     }
 }

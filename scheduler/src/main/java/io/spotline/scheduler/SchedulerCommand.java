@@ -6,14 +6,14 @@ import java.util.List;
 
 /** An output of the {@link Scheduler}. */
 public sealed interface SchedulerCommand {
-    record SendMessage(long workerId, LeaderMessage message) implements SchedulerCommand {}
+    public record SendMessage(long workerId, LeaderMessage message) implements SchedulerCommand {}
 
     /**
      * Replicate {@code records} after those of earlier commands. The scheduler proposes a record
      * once: a leader that cannot commit one must discard the scheduler and create another.
      */
-    record ProposeRecords(List<MetadataRecord> records) implements SchedulerCommand {}
+    public record ProposeRecords(List<MetadataRecord> records) implements SchedulerCommand {}
 
     /** Add a line to the job's log, or to the cluster's if {@code jobId} is 0. */
-    record LogMessage(long jobId, String message) implements SchedulerCommand {}
+    public record LogMessage(long jobId, String message) implements SchedulerCommand {}
 }

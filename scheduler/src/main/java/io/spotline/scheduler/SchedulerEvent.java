@@ -7,22 +7,22 @@ import io.spotline.protocol.message.WorkerReport;
 /** An input of the {@link Scheduler}. */
 public sealed interface SchedulerEvent {
     /** A second registration of the same worker id replaces the first. */
-    record WorkerRegistered(Registration registration) implements SchedulerEvent {}
+    public record WorkerRegistered(Registration registration) implements SchedulerEvent {}
 
-    record WorkerReported(long workerId, WorkerReport report) implements SchedulerEvent {}
+    public record WorkerReported(long workerId, WorkerReport report) implements SchedulerEvent {}
 
     /**
      * The worker's connection ended or timed out. The worker may register again. For a worker that
      * has not registered, this ends a new leader's wait for it.
      */
-    record WorkerLost(long workerId) implements SchedulerEvent {}
+    public record WorkerLost(long workerId) implements SchedulerEvent {}
 
     /**
      * A record was committed and accepted. A {@code checkpoint_saved} record may be delayed past
      * later records, until it is in the decision log.
      */
-    record RecordCommitted(MetadataRecord record) implements SchedulerEvent {}
+    public record RecordCommitted(MetadataRecord record) implements SchedulerEvent {}
 
     /** The result of the leader's own requests to the object store changed. */
-    record StoreReachabilityChanged(boolean reachable) implements SchedulerEvent {}
+    public record StoreReachabilityChanged(boolean reachable) implements SchedulerEvent {}
 }

@@ -1,10 +1,14 @@
 package io.spotline.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClass.Predicates;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -14,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The order of the modules and the purity of the scheduler. */
+/** The order of the modules, and the scheduler's package order, field ownership and purity. */
 class ArchitectureTest {
     /** From the top. A module depends on lower layers only, and not on its own layer. */
     private static final List<List<String>> LAYERS =
@@ -28,6 +32,22 @@ class ArchitectureTest {
                     List.of("examples"),
                     List.of("genomics"),
                     List.of("api"));
+
+    /** From the bottom. A package depends on earlier ones only. */
+    private static final List<String> SCHEDULER_PACKAGES =
+            List.of(
+                    "scheduler",
+                    "scheduler.state",
+                    "scheduler.lineage",
+                    "scheduler.estimate",
+                    "scheduler.report",
+                    "scheduler.transfer",
+                    "scheduler.progress",
+                    "scheduler.policy",
+                    "scheduler.dispatch",
+                    "scheduler.membership",
+                    "scheduler.autoscale",
+                    "scheduler.cluster");
 
     /** Reads of a clock, of the environment or of a global random source, and parallel streams. */
     private static final String IMPURE_METHODS =
@@ -58,6 +78,50 @@ class ArchitectureTest {
                 List.of("coordinator", "worker", "scheduler", "execution", "protocol", "storage")) {
             forbidDependencies(module, Stream.of("examples", "genomics"));
         }
+    }
+
+    @Test
+    void schedulerPackagesDependOnEarlierOnesOnly() {
+        List<String> packages = SCHEDULER_PACKAGES.stream().map("io.spotline."::concat).toList();
+        assertThat(listSchedulerClasses())
+                .extracting(JavaClass::getPackageName)
+                .hasSameElementsAs(packages);
+        for (int index = 1; index < packages.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(packages.get(index))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void oneClassAssignsEachSchedulerField() {
+        assertThat(listSchedulerClasses().flatMap(type -> type.getFields().stream()))
+                .isNotEmpty()
+                .allSatisfy(
+                        field ->
+                                assertThat(listWriters(field))
+                                        .as("the classes that assign %s", field.getFullName())
+                                        .hasSizeLessThan(2));
+    }
+
+    private static Stream<JavaClass> listSchedulerClasses() {
+        return CLASSES.stream().filter(Predicates.resideInAPackage("io.spotline.scheduler.."));
+    }
+
+    /** Returns the top-level classes that assign {@code field} after its initialization. */
+    private static Stream<String> listWriters(JavaField field) {
+        return field.getAccessesToSelf().stream()
+                .filter(access -> access.getAccessType() == JavaFieldAccess.AccessType.SET)
+                .filter(
+                        access ->
+                                !access.getOrigin().isConstructor()
+                                        || !access.getOriginOwner().equals(field.getOwner()))
+                .map(access -> access.getOriginOwner().getName().replaceFirst("\\$.*", ""))
+                .distinct();
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.JobReport;
-import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.spotline.protocol.message.Forecast;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceEvent.Kind;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.spotline.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,0 +1,229 @@
+package io.spotline.scheduler.autoscale;
+
+import io.spotline.protocol.message.PolicyDecision;
+import io.spotline.protocol.message.SourceRead;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the number of workers that the jobs can use. A job keeps enough workers for its widest
+ * stage so far, because most stages end before a new worker would arrive. Only an {@link
+ * InputPhase} lowers that number.
+ */
+public final class FleetSizer {
+    private final SchedulerConfig config;
+    private final double startupSeconds;
+    private final Map<Long, JobRun> jobsById;
+    private final Fleet fleet;
+    private final Outbox outbox;
+    private final WorkerRetirement retirement;
+
+    private @Nullable InputPhase inputPhase;
+    private double slotsPerWorker = 1;
+    private int usableWorkerCount;
+    private double firstUpdateSeconds;
+    private double nextUpdateSeconds;
+
+    /** A lower demand takes effect at this time: a pause shorter than a startup saves nothing. */
+    private double decreaseSeconds;
+
+    public FleetSizer(
+            SchedulerConfig config,
+            Map<Long, JobRun> jobsById,
+            Fleet fleet,
+            WorkerRetirement retirement,
+            Outbox outbox) {
+        this.config = config;
+        this.jobsById = jobsById;
+        this.fleet = fleet;
+        this.retirement = retirement;
+        this.outbox = outbox;
+        startupSeconds = config.autoscaling().getStartupSeconds();
+    }
+
+    /** Returns 0 until the previous leader's workers have had time to register. */
+    public int getUsableWorkerCount() {
+        return usableWorkerCount;
+    }
+
+    public void applySourceRead(SourceRead read) {
+        JobRun job = jobsById.get(read.getJobId());
+        if (job != null) {
+            job.counters.setReadSourceBytes(
+                    job.counters.getReadSourceBytes() + (double) read.getByteCount());
+        }
+        if (inputPhase != null) {
+            inputPhase.addReadBytes(read.getByteCount());
+        }
+    }
+
+    /** Call after the result has been accepted. */
+    public void applySuccess(TaskSucceeded result) {
+        JobRun job = jobsById.get(result.getPartition().getKey().getJobId());
+        Partition partition =
+                job == null ? null : job.findPartition(result.getPartition().getKey());
+        if (partition != null && partition.stage.sourceBytes > 0) {
+            double fraction =
+                    Math.min(
+                            1,
+                            (double) result.getStoreWaitMicros()
+                                    / Math.max(1, result.getPartition().getComputeMicros()));
+            StageRun stage = partition.stage;
+            stage.counters.recordStoreWait(fraction, stage.results.count);
+            if (inputPhase != null) {
+                inputPhase.addFinishedTask(
+                        partition.task,
+                        result.getPartition().getComputeMicros(),
+                        result.getStoreWaitMicros());
+            }
+        }
+    }
+
+    public void resizeFleet() {
+        double nowSeconds = outbox.getNowMicros() / 1e6;
+        if (nowSeconds < nextUpdateSeconds) {
+            return;
+        }
+        nextUpdateSeconds = nowSeconds + Math.min(1, startupSeconds / 20);
+        if (fleet.getWorkerCount() > 0) {
+            slotsPerWorker = (double) fleet.getSlotCount() / fleet.getWorkerCount();
+        }
+        if (firstUpdateSeconds == 0) {
+            firstUpdateSeconds = nowSeconds;
+        }
+        List<StageRun> readingStages = new ArrayList<>();
+        int demand = computeDemand(nowSeconds, readingStages);
+        if (demand >= usableWorkerCount || nowSeconds >= decreaseSeconds) {
+            usableWorkerCount = demand;
+            decreaseSeconds = nowSeconds + startupSeconds;
+        }
+        // A new leader has not yet seen the demand that its workers were kept for.
+        if (config.autoscaling().isEnabled() && nowSeconds >= firstUpdateSeconds + startupSeconds) {
+            retirement.adjustRetirements(usableWorkerCount);
+            if (inputPhase != null && inputPhase.isWaitDominant()) {
+                retirement.cancelNewAttempts(readingStages);
+            }
+        }
+    }
+
+    /** Also adds the unfinished stages that read the store to {@code readingStages}. */
+    private int computeDemand(double nowSeconds, List<StageRun> readingStages) {
+        int minCount = config.minWorkerCount();
+        long readingJobsWidth = 0;
+        long otherTaskCount = 0;
+        double frontierBytes = 0;
+        for (JobRun job : jobsById.values()) {
+            minCount = Math.max(minCount, job.submission.getOptions().getMinWorkerCount());
+            for (StageRun stage : job.frontierStages) {
+                frontierBytes +=
+                        stage.results.estimateStoredBytes() * DiskDemand.getCopyCount(stage);
+            }
+            int previousReadingCount = readingStages.size();
+            long widestTaskCount = 0;
+            long readingTaskCount = 0;
+            long computingTaskCount = 0;
+            for (StageRun stage : job.stages) {
+                widestTaskCount = Math.max(widestTaskCount, stage.partitions.size());
+                int unfinishedCount = stage.partitions.size() - stage.results.count;
+                if (stage.sourceBytes > 0 && unfinishedCount > 0) {
+                    readingStages.add(stage);
+                    readingTaskCount += unfinishedCount;
+                } else {
+                    computingTaskCount += unfinishedCount;
+                }
+            }
+            long width = Math.max(widestTaskCount, readingTaskCount + computingTaskCount);
+            if (readingStages.size() > previousReadingCount) {
+                readingJobsWidth += width;
+                otherTaskCount += computingTaskCount;
+            } else {
+                otherTaskCount += width;
+            }
+        }
+        minCount =
+                Math.max(
+                        minCount,
+                        limitCount(
+                                (long)
+                                        Math.ceil(
+                                                DiskDemand.computeWorkerCount(
+                                                        fleet, frontierBytes))));
+        int readingCount =
+                updateInputPhase(nowSeconds, readingStages, countWorkers(readingJobsWidth));
+        return Math.max(
+                Math.max(1, minCount),
+                limitCount((long) readingCount + countWorkers(otherTaskCount)));
+    }
+
+    private int countWorkers(long taskCount) {
+        return limitCount((long) Math.ceil(taskCount / slotsPerWorker));
+    }
+
+    private int limitCount(long workerCount) {
+        AutoscalingConfig autoscaling = config.autoscaling();
+        return (int)
+                Math.min(
+                        workerCount,
+                        autoscaling.isEnabled() ? autoscaling.maxWorkerCount() : Integer.MAX_VALUE);
+    }
+
+    /** Returns the number of workers that {@code stages} can use, at most {@code fullCount}. */
+    private int updateInputPhase(double nowSeconds, List<StageRun> stages, int fullCount) {
+        if (stages.isEmpty()) {
+            inputPhase = null;
+            return 0;
+        }
+        JobRun job = stages.getFirst().job;
+        if (inputPhase == null) {
+            // Under the previous leader, the fleet has shrunk for this input.
+            boolean isInherited =
+                    nowSeconds == firstUpdateSeconds && job.counters.getReleasedWorkerCount() > 0;
+            inputPhase =
+                    new InputPhase(
+                            fleet,
+                            startupSeconds,
+                            nowSeconds,
+                            isInherited ? fleet.getWorkerCount() : Integer.MAX_VALUE);
+        }
+        int previousCount = Math.min(inputPhase.getWorkerLimit(), fullCount);
+        int activeCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+        InputPhase.LimitChange change =
+                inputPhase.updateLimit(nowSeconds, stages, activeCount, fullCount);
+        int count = Math.min(inputPhase.getWorkerLimit(), fullCount);
+        boolean isFleetReduced = config.autoscaling().isEnabled() && count < fullCount;
+        for (StageRun stage : stages) {
+            stage.copies.maxCount = isFleetReduced ? DiskDemand.MAX_COPY_COUNT : Integer.MAX_VALUE;
+        }
+        if (change != null) {
+            if (count < previousCount) {
+                decreaseSeconds = nowSeconds;
+            }
+            String description = "the input can use " + count + " workers: " + change.reason();
+            outbox.logMessage(job.id, description);
+            job.addDecision(
+                    PolicyDecision.newBuilder()
+                            .setTimeSeconds(job.getElapsedSeconds(outbox.getNowMicros()))
+                            .setKind("fleet")
+                            .addAllStageIndexes(
+                                    stages.stream()
+                                            .filter(stage -> stage.job == job)
+                                            .map(stage -> stage.index)
+                                            .toList())
+                            .setDescription(description)
+                            .putAllInputs(new TreeMap<>(change.inputs()))
+                            .build());
+        }
+        return count;
+    }
+}

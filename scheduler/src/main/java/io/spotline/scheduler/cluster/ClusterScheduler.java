@@ -1,0 +1,535 @@
+package io.spotline.scheduler.cluster;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.FleetChanged;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerCommand;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.autoscale.FleetSizer;
+import io.spotline.scheduler.autoscale.WorkerRetirement;
+import io.spotline.scheduler.dispatch.DeterminismVerifier;
+import io.spotline.scheduler.dispatch.FailureHandler;
+import io.spotline.scheduler.dispatch.Speculator;
+import io.spotline.scheduler.dispatch.TaskDispatcher;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.RevocationEstimator;
+import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.membership.RegistrationGrace;
+import io.spotline.scheduler.membership.WorkerEvents;
+import io.spotline.scheduler.membership.WorkerLifecycle;
+import io.spotline.scheduler.policy.CopyPolicy;
+import io.spotline.scheduler.policy.ProtectionPlanner;
+import io.spotline.scheduler.progress.DiskReclaimer;
+import io.spotline.scheduler.progress.InventoryQueue;
+import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.progress.PartitionCatalog;
+import io.spotline.scheduler.report.Accountant;
+import io.spotline.scheduler.report.Forecaster;
+import io.spotline.scheduler.report.JobReports;
+import io.spotline.scheduler.report.StallDetector;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.CopyBatcher;
+import io.spotline.scheduler.transfer.CopyPlacement;
+import io.spotline.scheduler.transfer.Replicator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The production {@link Scheduler}: routes events to its components and runs their passes. */
+public final class ClusterScheduler implements Scheduler {
+    private static final long HOUSEKEEPING_INTERVAL_MICROS = 100_000;
+    private static final long RETRY_INTERVAL_MICROS = 1_000_000;
+
+    private final Map<Long, JobRun> jobsById = new LinkedHashMap<>();
+    private final SchedulerConfig config;
+    private final Outbox outbox;
+    private final Fleet fleet = new Fleet();
+    private final Lineage lineage = new Lineage();
+    private final RevocationEstimator estimator = new RevocationEstimator(fleet);
+    private final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
+    private final LocationPublisher locations;
+    private final Attempts attempts;
+    private final Accountant accountant;
+    private final Forecaster forecaster;
+    private final StallDetector stalls;
+    private final CopyBatcher copyBatcher;
+    private final Replicator replicator;
+    private final CheckpointTransfers checkpoints;
+    private final JobProgress progress;
+    private final InventoryQueue inventories;
+    private final DiskReclaimer reclaimer;
+    private final ProtectionPlanner planner;
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
+    private final TaskDispatcher dispatcher;
+    private final Speculator speculator;
+    private final WorkerEvents workerEvents;
+    private final WorkerLifecycle lifecycle;
+    private final FleetSizer sizer;
+
+    /** Whether the records of earlier leaders have all been delivered. */
+    private boolean hasStarted;
+
+    /** Identifies this instance's statistics records among imported ones. */
+    private long schedulerId;
+
+    /** Null once the previous leader's workers are no longer awaited. */
+    private @Nullable RegistrationGrace grace;
+
+    private RevocationStatistics inheritedStatistics = RevocationStatistics.getDefaultInstance();
+    private FleetChanged recordedFleet = FleetChanged.getDefaultInstance();
+    private boolean hasFleetChanged = true;
+
+    /** For each proposed fleet record, the workers that wait for its commit. */
+    private final Queue<List<WorkerState>> uncommittedJoins = new ArrayDeque<>();
+
+    private long nextHousekeepingMicros;
+    private long nextRetryMicros;
+    private long nextAccountingMicros;
+
+    public ClusterScheduler(SchedulerConfig config) {
+        this.config = config;
+        outbox = new Outbox(config.leaderEpoch());
+        locations = new LocationPublisher(outbox);
+        attempts = new Attempts(fleet, lineage, locations, outbox);
+
+        CopyCostEstimator copyCosts = new CopyCostEstimator(fleet);
+        accountant = new Accountant(jobsById.values(), fleet, outbox);
+        forecaster = new Forecaster(config.autoscaling(), fleet, accountant, copyCosts, outbox);
+        stalls = new StallDetector(config.minWorkerCount(), fleet, outbox);
+
+        CopyPlacement placement = new CopyPlacement(fleet, estimator);
+        copyBatcher = new CopyBatcher(fleet, outbox);
+        replicator = new Replicator(placement, copyBatcher, outbox);
+        checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
+
+        progress = new JobProgress(lineage, outbox);
+        PartitionCatalog catalog =
+                new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
+        inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
+        planner =
+                new ProtectionPlanner(
+                        fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
+
+        failures = new FailureHandler(fleet, progress, outbox);
+        verifier = new DeterminismVerifier(fleet, progress, outbox);
+        dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
+        speculator = new Speculator(fleet, attempts, failures, verifier, outbox);
+
+        workerEvents =
+                new WorkerEvents(
+                        jobsById,
+                        attempts,
+                        catalog,
+                        replicator,
+                        checkpoints,
+                        failures,
+                        verifier,
+                        planner,
+                        copyCosts,
+                        outbox);
+        lifecycle =
+                new WorkerLifecycle(
+                        jobsById,
+                        fleet,
+                        attempts,
+                        locations,
+                        estimator,
+                        accountant,
+                        placement,
+                        replicator,
+                        checkpoints,
+                        catalog,
+                        failures,
+                        outbox);
+        WorkerRetirement retirement = new WorkerRetirement(fleet, attempts, lifecycle, outbox);
+        sizer = new FleetSizer(config, jobsById, fleet, retirement, outbox);
+    }
+
+    @Override
+    public void handleEvent(long nowMicros, SchedulerEvent event) {
+        advanceTime(nowMicros);
+        switch (event) {
+            case SchedulerEvent.WorkerReported(long workerId, WorkerReport report) -> {
+                WorkerState worker = fleet.findWorker(workerId);
+                if (worker != null) {
+                    report.getEventsList()
+                            .forEach(workerEvent -> applyWorkerEvent(worker, workerEvent));
+                }
+            }
+            case SchedulerEvent.WorkerRegistered(Registration registration) ->
+                    registerWorker(registration);
+            case SchedulerEvent.WorkerLost(long workerId) -> {
+                startLeading();
+                WorkerState worker = fleet.findWorker(workerId);
+                if (worker != null) {
+                    inventories.adoptCopies();
+                    lifecycle.removeWorker(worker);
+                    hasFleetChanged = true;
+                } else if (grace != null) {
+                    grace.recordLoss(workerId);
+                }
+            }
+            case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
+            case SchedulerEvent.StoreReachabilityChanged(boolean reachable) ->
+                    stalls.setStoreReachable(reachable);
+        }
+    }
+
+    private void advanceTime(long nowMicros) {
+        outbox.setNowMicros(nowMicros);
+        accountant.billFleet();
+    }
+
+    private void startLeading() {
+        if (!hasStarted) {
+            hasStarted = true;
+            long nowMicros = outbox.getNowMicros();
+            schedulerId = nowMicros * 31 + config.leaderEpoch();
+            estimator.resumeObservation(nowMicros);
+            for (JobRun job : jobsById.values()) {
+                job.counters.setLeaderChangeCount(job.counters.getLeaderChangeCount() + 1);
+                grace =
+                        new RegistrationGrace(
+                                config, recordedFleet, inheritedStatistics, nowMicros);
+            }
+        }
+    }
+
+    private void registerWorker(Registration registration) {
+        startLeading();
+        WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
+        hasFleetChanged = true;
+        workerEvents.adoptInventory(worker, registration);
+        inventories.addInventories(worker, registration.getStageInventoriesList());
+        if (grace == null) {
+            inventories.adoptCopies();
+            subscribeAdoptedAttempts(worker);
+        } else if (grace.recordRegistration(worker.id, outbox.getNowMicros())) {
+            fleet.markRecorded(worker);
+        }
+    }
+
+    private void subscribeAdoptedAttempts(WorkerState worker) {
+        worker.attemptsById
+                .values()
+                .forEach(attempt -> locations.subscribeToInputs(worker, attempt.task.stage));
+    }
+
+    private void applyWorkerEvent(WorkerState worker, WorkerEvent event) {
+        switch (event.getEventCase()) {
+            case INPUTS_FETCHED_ATTEMPT_ID ->
+                    workerEvents.applyFetch(worker, event.getInputsFetchedAttemptId(), false);
+            case STARTED_ATTEMPT_ID ->
+                    workerEvents.applyFetch(worker, event.getStartedAttemptId(), true);
+            case TASK_SUCCEEDED -> {
+                workerEvents.applySuccess(worker, event.getTaskSucceeded());
+                copyBatcher.recordCompletion();
+                sizer.applySuccess(event.getTaskSucceeded());
+            }
+            case SOURCE_READ -> sizer.applySourceRead(event.getSourceRead());
+            case TASK_FAILED -> workerEvents.applyFailure(worker, event.getTaskFailed());
+            case TRANSFER_FINISHED ->
+                    workerEvents.applyTransfer(worker, event.getTransferFinished());
+            case CORRUPT_PARTITION -> {
+                inventories.adoptCopies();
+                workerEvents.applyCorruption(worker, event.getCorruptPartition());
+            }
+            case PEER_UNREACHABLE -> {
+                inventories.adoptCopies();
+                lifecycle.reportUnreachablePeer(worker, event.getPeerUnreachable().getWorkerId());
+            }
+            case NOTICE -> {
+                lifecycle.startDrain(worker, event.getNotice());
+                planner.requestEvaluation();
+            }
+            case STORE_REACHABLE -> stalls.setStoreReachableFrom(worker, event.getStoreReachable());
+            case EVENT_NOT_SET -> {}
+        }
+    }
+
+    private void applyRecord(MetadataRecord record) {
+        JobRun job = jobsById.get(record.getJobId());
+        if (record.hasJobEnded()) {
+            forecaster.addEndedJob(record.getJobEnded());
+        }
+        if (record.hasJobSubmitted()) {
+            startJob(
+                    new JobRun(
+                            record.getJobId(), record.getJobSubmitted(), record.getTimeMicros()));
+        } else if (record.hasPriceChanged()) {
+            accountant.setPrice(record.getPriceChanged());
+        } else if (record.hasStatistics()
+                && (!hasStarted || record.getStatistics().getSchedulerId() != schedulerId)) {
+            estimator.importStatistics(record.getStatistics());
+            bandwidth.importEstimate(record.getStatistics().getStoreBytesPerSecond());
+            inheritedStatistics = record.getStatistics();
+        } else if (record.hasFleetChanged() && !hasStarted) {
+            recordedFleet = record.getFleetChanged();
+        } else if (record.hasFleetChanged()) {
+            uncommittedJoins.remove().forEach(fleet::markRecorded);
+        } else if (job != null) {
+            applyJobRecord(job, record);
+        }
+    }
+
+    private void applyJobRecord(JobRun job, MetadataRecord record) {
+        switch (record.getRecordCase()) {
+            case STAGE_RESOLVED ->
+                    progress.applyResolution(
+                            job, record.getStageResolved(), record.getTimeMicros());
+            case STAGE_COMPLETED -> {
+                progress.applyCompletion(job, record.getStageCompleted(), record.getTimeMicros());
+                planner.requestEvaluation();
+            }
+            case CHECKPOINT_SAVED -> {
+                checkpoints.applySave(
+                        job.stages.get(record.getCheckpointSaved().getStageIndex()),
+                        record.getCheckpointSaved());
+                planner.requestEvaluation();
+            }
+            case CHECKPOINT_REPAIRED ->
+                    checkpoints.applyRepair(
+                            job.stages.get(record.getCheckpointRepaired().getStageIndex()),
+                            record.getCheckpointRepaired());
+            case CHECKPOINT_RELEASED ->
+                    checkpoints.applyRelease(
+                            job.stages.get(record.getCheckpointReleased().getStageIndex()));
+            case ACCOUNTING -> {
+                if (!hasStarted) {
+                    job.inheritAccounting(record.getAccounting(), record.getTimeMicros());
+                }
+            }
+            case HISTORY -> {
+                if (!hasStarted) {
+                    job.history.mergeFrom(record.getHistory());
+                    CopyPolicy.inheritChoices(job, record.getHistory());
+                }
+            }
+            case COMMIT_DECIDED -> progress.applyCommit(job);
+            case JOB_ENDED -> endJob(job);
+            case JOB_SUBMITTED, PRICE_CHANGED, STATISTICS, FLEET_CHANGED, RECORD_NOT_SET -> {}
+        }
+    }
+
+    private void startJob(JobRun job) {
+        if (jobsById.isEmpty()) {
+            estimator.resumeObservation(outbox.getNowMicros());
+        }
+        jobsById.put(job.id, job);
+        accountant.billSubmission(job);
+        JobStart start = job.createJobStart();
+        fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
+        planner.requestEvaluation();
+        if (hasStarted) {
+            stalls.updateStallReason(job);
+        }
+    }
+
+    private void endJob(JobRun job) {
+        progress.applyEnd(job);
+
+        jobsById.remove(job.id);
+        for (StageRun stage : List.copyOf(job.runningStages)) {
+            List.copyOf(stage.attempts).forEach(attempts::removeAttempt);
+        }
+        for (WorkerState worker : fleet.getWorkers()) {
+            worker.removeJob(job);
+            LeaderMessage.Builder message = outbox.getMessage(worker).addEndedJobIds(job.id);
+            List<JobStart> starts =
+                    message.getStartedJobsList().stream()
+                            .filter(start -> start.getDefinition().getJobId() != job.id)
+                            .toList();
+            message.clearStartedJobs().addAllStartedJobs(starts);
+        }
+        locations.removeJob(job);
+        replicator.removeJob(job, fleet.getWorkers());
+        checkpoints.removeJob(job);
+        dispatcher.removeJob(job);
+        verifier.removeJob(job);
+        if (hasStarted) {
+            estimator.recordJobEnd(job);
+            bandwidth.raiseEstimate();
+            proposeStatistics();
+        }
+    }
+
+    @Override
+    public List<SchedulerCommand> schedule(long nowMicros) {
+        advanceTime(nowMicros);
+        startLeading();
+        if (grace != null && grace.isOver(nowMicros)) {
+            grace.recordLosses(estimator, lifecycle, nowMicros);
+            grace = null;
+            inventories.adoptCopies();
+            fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
+            jobsById.values().forEach(job -> job.recordLostCompute(nowMicros));
+        }
+        if (grace == null) {
+            if (nowMicros >= nextHousekeepingMicros) {
+                nextHousekeepingMicros = nowMicros + HOUSEKEEPING_INTERVAL_MICROS;
+                runHousekeeping(nowMicros);
+            }
+            if (hasFleetChanged) {
+                proposeFleet();
+            }
+            runPass();
+        }
+        return outbox.drainCommands();
+    }
+
+    private void runPass() {
+        fleet.endExpiredBackoffs(outbox.getNowMicros());
+        List<JobRun> activeJobs = new ArrayList<>();
+        List<JobRun> runningJobs = new ArrayList<>();
+        for (JobRun job : jobsById.values()) {
+            boolean hasEnoughWorkers = stalls.hasEnoughWorkers(job);
+            if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
+                stalls.updateStallReason(job);
+            }
+            progress.proposeRecords(job);
+            if (!job.isEnding) {
+                activeJobs.add(job);
+                if (hasEnoughWorkers) {
+                    runningJobs.add(job);
+                }
+            }
+        }
+        planner.evaluateIfDue(activeJobs);
+        lineage.propagateChanges();
+        activeJobs.forEach(reclaimer::deleteObsoleteStages);
+        lineage.propagateChanges();
+        attempts.updateBlockedAttempts();
+        locations.publishDeltas();
+        dispatcher.dispatchTasks(runningJobs);
+        speculator.launchDuplicates(runningJobs, planner.getUnannouncedRate());
+        checkpoints.startTransfers(activeJobs);
+        replicator.startCopies();
+        locations.releaseUnreadStages();
+    }
+
+    private void runHousekeeping(long nowMicros) {
+        lifecycle.endExpiredQuarantines();
+        sizer.resizeFleet();
+        lifecycle.releaseDrainedWorkers();
+        lineage.propagateChanges();
+        reclaimer.evictPartitions();
+        if (nowMicros >= nextRetryMicros) {
+            nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
+            replicator.retryDeferredCopies();
+        }
+
+        for (JobRun job : jobsById.values()) {
+            stalls.updateStallReason(job);
+            attempts.cancelUnneededAttempts(job);
+            accountant.sampleTimeline(job, HOUSEKEEPING_INTERVAL_MICROS / 1e6);
+            forecaster.updateForecastIfDue(job);
+        }
+        if (!jobsById.isEmpty() && nowMicros >= nextAccountingMicros) {
+            proposeAccounting();
+        }
+    }
+
+    private void proposeFleet() {
+        hasFleetChanged = false;
+        // A burst can take the leader next, so losses are replicated at once.
+        if (fleet.getWorkerCount() < recordedFleet.getWorkerIdsCount()) {
+            proposeAccounting();
+        }
+        FleetChanged.Builder record = FleetChanged.newBuilder();
+        fleet.getWorkers().forEach(worker -> record.addWorkerIds(worker.id));
+        recordedFleet = record.build();
+        uncommittedJoins.add(
+                fleet.getWorkers().stream().filter(worker -> !worker.isRecorded).toList());
+        outbox.proposeRecord(0, MetadataRecord.newBuilder().setFleetChanged(recordedFleet));
+    }
+
+    private void proposeAccounting() {
+        nextAccountingMicros = outbox.getNowMicros() + config.accountingIntervalMicros();
+        jobsById.values().stream()
+                .filter(job -> !job.isEnding)
+                .forEach(accountant::proposeAccounting);
+        proposeStatistics();
+    }
+
+    private void proposeStatistics() {
+        outbox.proposeRecord(
+                0,
+                MetadataRecord.newBuilder()
+                        .setStatistics(
+                                estimator
+                                        .exportStatistics()
+                                        .setSchedulerId(schedulerId)
+                                        .setStoreBytesPerSecond(
+                                                bandwidth.getMeasuredBytesPerSecond())));
+    }
+
+    @Override
+    public Optional<JobReport> createJobReport(long jobId, long nowMicros) {
+        advanceTime(nowMicros);
+        JobRun job = jobsById.get(jobId);
+        if (job == null) {
+            return Optional.empty();
+        }
+        if (job.isCommitDecided) {
+            forecaster.updateForecastIfDue(job);
+        }
+        JobReport.Builder report = JobReports.createReport(job, nowMicros);
+        // No pass updates the stall reason while a new leader waits for the workers.
+        String stallReason = !hasStarted || grace != null ? stalls.findStallReason(job) : "";
+        if (!stallReason.isEmpty() && !job.isCommitDecided) {
+            report.setState(JobStates.STALLED).setStallReason(stallReason);
+        }
+        return Optional.of(report.build());
+    }
+
+    @Override
+    public int getUsableWorkerCount() {
+        return sizer.getUsableWorkerCount();
+    }
+
+    @Override
+    public List<WorkerStatus> createWorkerStatuses(long nowMicros) {
+        return fleet.getWorkers().stream()
+                .map(
+                        worker ->
+                                JobReports.createWorkerStatus(
+                                        worker, findQuarantineReason(worker), nowMicros))
+                .toList();
+    }
+
+    private String findQuarantineReason(WorkerState worker) {
+        return worker.isQuarantined
+                ? "its peers cannot reach it"
+                : jobsById.values().stream()
+                        .map(job -> failures.findQuarantineReason(worker, job))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse("");
+    }
+}

@@ -1,0 +1,329 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.policy.CheckpointPolicy;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Leases runnable tasks to workers: fairly among jobs, and by urgency within a job. */
+public final class TaskDispatcher {
+    /** A draining worker gets a task only if its notice covers this many mean task times. */
+    private static final double DRAIN_SAFETY_FACTOR = 2;
+
+    /** Workers whose disks are this full get tasks only if all candidates are. */
+    private static final double FULL_DISK_FRACTION = 0.9;
+
+    private static final int MAX_FULL_WORKER_SKIPS = 16;
+
+    /** Keeps a pass independent of the depth of a rebuild, whose lowest level comes first. */
+    private static final int MAX_BLOCKED_STAGES = 128;
+
+    /** For each stage with a narrow input, the tasks whose input each worker held at the start. */
+    private final Map<StageRun, Map<WorkerState, Deque<Task>>> localTasksByStage = new HashMap<>();
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final CopyCostEstimator copyCosts;
+    private final Outbox outbox;
+
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
+
+    public TaskDispatcher(
+            Fleet fleet,
+            Attempts attempts,
+            CopyCostEstimator copyCosts,
+            FailureHandler failures,
+            DeterminismVerifier verifier,
+            Outbox outbox) {
+        this.failures = failures;
+        this.verifier = verifier;
+        this.copyCosts = copyCosts;
+        this.fleet = fleet;
+        this.attempts = attempts;
+        this.outbox = outbox;
+    }
+
+    public void removeJob(JobRun job) {
+        localTasksByStage.keySet().removeIf(stage -> stage.job == job);
+    }
+
+    public void dispatchTasks(List<JobRun> jobs) {
+        List<JobCursor> cursors = new ArrayList<>();
+        jobs.forEach(job -> cursors.add(new JobCursor(job)));
+        boolean isContended = cursors.stream().filter(cursor -> cursor.stage != null).count() > 1;
+        while (!cursors.isEmpty()) {
+            JobCursor cursor =
+                    Collections.min(
+                            cursors, Comparator.comparingInt(candidate -> candidate.job.load));
+            if (!cursor.leaseNextTask(isContended)) {
+                cursors.remove(cursor);
+            }
+        }
+        jobs.forEach(this::leaseBlockedRebuilds);
+    }
+
+    /** Returns whether {@code worker} should outlive a task of {@code stage} that starts now. */
+    public static boolean canFinishTask(WorkerState worker, StageRun stage, long nowMicros) {
+        return !worker.isDraining
+                || (stage.results.count > 0
+                        && nowMicros + DRAIN_SAFETY_FACTOR * stage.results.getMeanTaskMicros()
+                                < worker.revocationMicros);
+    }
+
+    /** Walks the runnable tasks of one job during one pass. */
+    private final class JobCursor {
+        final JobRun job;
+        private @Nullable StageRun stage;
+        private int nextRank;
+        private int runnableCount;
+        private int blockedStageCount;
+
+        JobCursor(JobRun job) {
+            this.job = job;
+            enterStage(job.runnableStages.isEmpty() ? null : job.runnableStages.first());
+        }
+
+        private void enterStage(@Nullable StageRun nextStage) {
+            stage = nextStage;
+            nextRank = 0;
+            runnableCount = nextStage == null ? 0 : nextStage.lineage.runnableRanks.cardinality();
+        }
+
+        boolean leaseNextTask(boolean isContended) {
+            for (StageRun current;
+                    (current = stage) != null && blockedStageCount < MAX_BLOCKED_STAGES;
+                    enterStage(job.runnableStages.higher(current))) {
+                if (runnableCount == 0) {
+                    job.runnableStages.remove(current);
+                    localTasksByStage.remove(current);
+                    continue;
+                }
+                boolean isReady =
+                        !current.inputEdges.blocksAllTasks()
+                                && !CheckpointPolicy.isWaitingForCheckpoint(current);
+                if (isReady && current.localityDelay.isActive(outbox.getNowMicros())) {
+                    if (leaseLocalTask(current)) {
+                        runnableCount--;
+                        return true;
+                    }
+                } else if (isReady) {
+                    // In a stage's last wave, a task that is queued on one worker would miss a slot
+                    // that frees up earlier on another. But no slot frees up while another job
+                    // keeps the queues full.
+                    WorkerState worker =
+                            chooseWorker(
+                                    current,
+                                    isContended
+                                            || runnableCount > fleet.getSlotCount() / 2
+                                            || current.isCompleted());
+                    if (worker == null) {
+                        return false;
+                    }
+                    if (leaseTask(current, worker)) {
+                        runnableCount--;
+                        return true;
+                    }
+                }
+                blockedStageCount++;
+            }
+            return false;
+        }
+
+        /** Leases a task to {@code worker}, or a retry to the worker that suits it. */
+        private boolean leaseTask(StageRun current, WorkerState worker) {
+            Task localTask =
+                    current.inputEdges.hasNarrowEdge() ? takeLocalTask(current, worker) : null;
+            if (localTask != null) {
+                attempts.leaseTask(localTask, worker);
+                return true;
+            }
+            for (int rank; (rank = current.lineage.runnableRanks.nextSetBit(nextRank)) >= 0; ) {
+                nextRank = rank + 1;
+                Task task = current.tasksByRank.get(rank);
+                WorkerState choice = isRetry(task) ? chooseRetryWorker(task) : worker;
+                if (choice != null && !current.inputEdges.blocksTask(task)) {
+                    attempts.leaseTask(task, choice);
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private boolean isRetry(Task task) {
+        return task.failures != null || verifier.hasFirstRun(task);
+    }
+
+    private @Nullable WorkerState chooseRetryWorker(Task task) {
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (worker.load >= getCapacity(worker, true)) {
+                break;
+            }
+            if (failures.acceptsJob(worker, task.stage.job)
+                    && failures.acceptsRetry(worker, task)
+                    && verifier.acceptsWorker(worker, task)) {
+                return worker;
+            }
+        }
+        return null;
+    }
+
+    /** Leases one task to the least loaded worker that holds its input and has room. */
+    private boolean leaseLocalTask(StageRun stage) {
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (worker.load >= getCapacity(worker, true)) {
+                return false;
+            }
+            Task task =
+                    worker.getDiskFraction() < FULL_DISK_FRACTION
+                                    && failures.acceptsJob(worker, stage.job)
+                            ? takeLocalTask(stage, worker)
+                            : null;
+            if (task != null) {
+                attempts.leaseTask(task, worker);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a task whose input {@code worker} holds. The caller must lease it. */
+    private @Nullable Task takeLocalTask(StageRun stage, WorkerState worker) {
+        Deque<Task> localTasks =
+                localTasksByStage.computeIfAbsent(stage, this::groupTasksByHolder).get(worker);
+        for (Task task; localTasks != null && (task = localTasks.pollLast()) != null; ) {
+            if (stage.lineage.runnableRanks.get(task.rank)
+                    && !isRetry(task)
+                    && !stage.inputEdges.blocksTask(task)) {
+                stage.localityDelay.recordLocalLease(outbox.getNowMicros());
+                return task;
+            }
+        }
+        return null;
+    }
+
+    private static int getCapacity(WorkerState worker, boolean allowsQueueing) {
+        return worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
+    }
+
+    private Map<WorkerState, Deque<Task>> groupTasksByHolder(StageRun stage) {
+        stage.localityDelay.setTransferMicros(
+                1e6
+                        * copyCosts.estimateCost().secondsPerByte()
+                        * stage.inputEdges.estimateNarrowBytes()
+                        / stage.partitions.size());
+        Map<WorkerState, Deque<Task>> tasksByHolder = new HashMap<>();
+        stage.lineage.runnableRanks.stream()
+                .mapToObj(stage.tasksByRank::get)
+                .forEach(
+                        task -> {
+                            for (WorkerState holder :
+                                    stage.inputEdges
+                                            .findNarrowPartitions(task)
+                                            .getFirst()
+                                            .holders) {
+                                tasksByHolder
+                                        .computeIfAbsent(holder, _ -> new ArrayDeque<>())
+                                        .add(task);
+                            }
+                        });
+        return tasksByHolder;
+    }
+
+    /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */
+    private @Nullable WorkerState chooseWorker(StageRun stage, boolean allowsQueueing) {
+        WorkerState choice = null;
+        int skipCount = 0;
+        for (WorkerState worker : fleet.getWorkersByLoad()) {
+            if (!failures.acceptsJob(worker, stage.job)) {
+                continue;
+            }
+            if (worker.load >= getCapacity(worker, allowsQueueing)
+                    || skipCount++ == MAX_FULL_WORKER_SKIPS) {
+                break;
+            }
+            if (choice == null || worker.storedBytes < choice.storedBytes) {
+                choice = worker;
+            }
+            if (worker.getDiskFraction() < FULL_DISK_FRACTION) {
+                choice = worker;
+                break;
+            }
+        }
+        if ((choice == null || choice.load >= choice.slotCount) && stage.job.policy.makesCopies()) {
+            for (WorkerState worker : fleet.getDrainingWorkers()) {
+                if (worker.load < worker.slotCount
+                        && worker.isRecorded
+                        && !worker.isQuarantined
+                        && worker.backoffEndMicros == 0
+                        && failures.acceptsJob(worker, stage.job)
+                        && canFinishTask(worker, stage, outbox.getNowMicros())) {
+                    return worker;
+                }
+            }
+        }
+        return choice;
+    }
+
+    /**
+     * Leases the upper levels of a rebuild before their inputs are complete. They fetch what exists
+     * now, so later losses cannot restart the chain, and each starts as soon as its last input
+     * does.
+     */
+    private void leaseBlockedRebuilds(JobRun job) {
+        int leaseBudget = fleet.getSlotCount();
+        for (StageRun stage : job.runningStages) {
+            leaseBudget -= stage.isCompleted() ? stage.attempts.size() : 0;
+        }
+        for (StageRun stage : job.runnableStages) {
+            if (!stage.isCompleted() || leaseBudget <= 0) {
+                return;
+            }
+            if (stage.lineage.runnableRanks.isEmpty() || !stage.inputEdges.blocksAllTasks()) {
+                continue;
+            }
+            Map<WorkerState, Integer> leaseCounts = new HashMap<>();
+            stage.attempts.forEach(attempt -> leaseCounts.merge(attempt.worker, 1, Integer::sum));
+            PriorityQueue<WorkerState> workers =
+                    new PriorityQueue<>(
+                            Comparator.<WorkerState>comparingDouble(
+                                            worker ->
+                                                    (double) leaseCounts.getOrDefault(worker, 0)
+                                                            / worker.slotCount)
+                                    .thenComparingInt(worker -> worker.attemptsById.size())
+                                    .thenComparingInt(worker -> worker.sequenceNumber));
+            fleet.getWorkersByLoad().stream()
+                    .filter(worker -> failures.acceptsJob(worker, job))
+                    .forEach(workers::add);
+            for (int rank = -1;
+                    leaseBudget > 0
+                            && !workers.isEmpty()
+                            && (rank = stage.lineage.runnableRanks.nextSetBit(rank + 1)) >= 0;
+                    leaseBudget--) {
+                if (isRetry(stage.tasksByRank.get(rank))) {
+                    continue;
+                }
+                WorkerState worker = workers.remove();
+                attempts.leaseTask(stage.tasksByRank.get(rank), worker);
+                leaseCounts.merge(worker, 1, Integer::sum);
+                workers.add(worker);
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.spotline.scheduler.estimate;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.StageRun;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The expected time until a job's end.
+ *
+ * @param inputSeconds the part in which source stages read the store
+ * @param otherSeconds the rest
+ */
+public record RemainingTime(double inputSeconds, double otherSeconds) {
+    public static final RemainingTime ZERO = new RemainingTime(0, 0);
+
+    /** The input's size predicts a job's pace as well as this fraction of the job does. */
+    private static final double PRIOR_FRACTION = 0.1;
+
+    /** A running task counts as at most this much done. */
+    private static final double MAX_TASK_PROGRESS = 0.9;
+
+    public double getSeconds() {
+        return inputSeconds + otherSeconds;
+    }
+
+    /** Scales the unfinished part of {@code reference}, which has the same stages, by the pace. */
+    public static RemainingTime scaleReference(JobRun job, JobReport reference, long nowMicros) {
+        double[] stageSeconds =
+                StageTimes.attributeSeconds(
+                        reference.getStagesList().stream()
+                                .map(
+                                        stage ->
+                                                new StageTimes.Interval(
+                                                        stage.getStartSeconds(),
+                                                        stage.getEndSeconds(),
+                                                        stage.getComputeSeconds()))
+                                .toList());
+        double inputSeconds = 0;
+        double otherSeconds = 0;
+        double sourceBytes = 0;
+        double referenceSourceBytes = 0;
+        for (StageRun stage : job.stages) {
+            StageReport past = reference.getStages(stage.index);
+            double taskMicros = past.getComputeSeconds() * 1e6 / Math.max(1, past.getTaskCount());
+            double seconds =
+                    stageSeconds[stage.index]
+                            * (1 - estimateProgress(stage, taskMicros, nowMicros));
+            inputSeconds += stage.sourceBytes > 0 ? seconds : 0;
+            otherSeconds += stage.sourceBytes > 0 ? 0 : seconds;
+            sourceBytes += (double) stage.sourceBytes;
+            referenceSourceBytes += past.getSourceBytes();
+        }
+        double totalSeconds = Arrays.stream(stageSeconds).sum();
+        double priorSeconds = Math.max(1e-3, PRIOR_FRACTION * totalSeconds);
+        double sizeRatio = referenceSourceBytes > 0 ? sourceBytes / referenceSourceBytes : 1;
+        double pace =
+                (job.getElapsedSeconds(nowMicros) + priorSeconds * sizeRatio)
+                        / (totalSeconds - inputSeconds - otherSeconds + priorSeconds);
+        return new RemainingTime(pace * inputSeconds, pace * otherSeconds);
+    }
+
+    /**
+     * Assumes that a stage continues at its own rate, and that a stage without results takes as
+     * long as the mean of the others, without their waits for the store. Requires a finished task.
+     */
+    public static RemainingTime extrapolateProgress(JobRun job, int slotCount, long nowMicros) {
+        List<StageRun> stages =
+                job.stages.stream().filter(stage -> stage.results.count > 0).toList();
+        double[] stageSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
+        double inputSeconds = 0;
+        double otherSeconds = 0;
+        double sampleSeconds = 0;
+        double sampleStageCount = 0;
+        for (int index = 0; index < stages.size(); index++) {
+            StageRun stage = stages.get(index);
+            double progress = estimateProgress(stage, 0, nowMicros);
+            double seconds = stageSeconds[index] * (1 - progress) / progress;
+            if (stage.sourceBytes > 0) {
+                inputSeconds += seconds;
+                double cpuSeconds =
+                        (1 - stage.counters.storeWaitFraction) * stage.results.computeMicros / 1e6;
+                sampleSeconds += cpuSeconds / Math.min(slotCount, stage.partitions.size());
+                sampleStageCount += stage.results.getFinishedFraction();
+            } else {
+                otherSeconds += seconds;
+                sampleSeconds += stageSeconds[index];
+                sampleStageCount += progress;
+            }
+        }
+        otherSeconds += (job.stages.size() - stages.size()) * sampleSeconds / sampleStageCount;
+        return new RemainingTime(inputSeconds, otherSeconds);
+    }
+
+    /** Uses {@code defaultTaskMicros} for running tasks until one has finished. */
+    private static double estimateProgress(
+            StageRun stage, double defaultTaskMicros, long nowMicros) {
+        double taskMicros =
+                stage.results.count > 0 ? stage.results.getMeanTaskMicros() : defaultTaskMicros;
+        if (stage.isCompleted() || !stage.isResolved() || taskMicros == 0) {
+            return stage.results.getFinishedFraction();
+        }
+        double taskCount = stage.results.count;
+        for (Attempt attempt : stage.attempts) {
+            if (attempt.hasStarted && !attempt.task.partition.hasResult) {
+                taskCount +=
+                        Math.min(
+                                MAX_TASK_PROGRESS,
+                                (nowMicros - attempt.progressMicros) / taskMicros);
+            }
+        }
+        return Math.min(1, taskCount / stage.partitions.size());
+    }
+}

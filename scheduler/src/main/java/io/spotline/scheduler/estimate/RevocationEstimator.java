@@ -1,0 +1,245 @@
+package io.spotline.scheduler.estimate;
+
+import io.spotline.protocol.message.PoolStatistics;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Estimates revocation rates from observed deaths and notices. Every time constant is a fraction of
+ * the expected job duration, so one configuration suits jobs of seconds and of hours.
+ */
+public final class RevocationEstimator {
+    /**
+     * A burst takes this fraction of the fleet within {@link #BURST_WINDOW_FRACTION} of a job's
+     * time.
+     */
+    private static final double MIN_BURST_FRACTION = 0.2;
+
+    private static final int MIN_BURST_COUNT = 4;
+    private static final double BURST_WINDOW_FRACTION = 0.015;
+    private static final double RECENT_WINDOW_FRACTION = 0.15;
+
+    /** The prior: one half-fleet burst per job, and one silent loss per ten worker lifetimes. */
+    private static final double PRIOR_BURST_FRACTION = 0.5;
+
+    private static final double PRIOR_JOBS_PER_LOSS = 10;
+
+    /** The number of recent losses that weigh as much as the long-term rate. */
+    private static final double LONG_TERM_WEIGHT = 3;
+
+    private static final double DISCOUNT_PER_JOB = 0.95;
+
+    /** A pool is risky at this multiple of the other pools' rate. */
+    private static final double RISKY_RATE_FACTOR = 4;
+
+    private record Loss(long timeMicros, long workerId, String pool, boolean isAnnounced) {}
+
+    private final Map<String, PoolStatistics.Builder> statisticsByPool = new TreeMap<>();
+    private final RevocationStatistics.Builder totals = RevocationStatistics.newBuilder();
+
+    /** Losses that are too recent to be classified as part of a burst or not. */
+    private final Deque<Loss> unclassifiedLosses = new ArrayDeque<>();
+
+    private final Set<String> riskyPools = new HashSet<>();
+    private final Fleet fleet;
+    private double jobSeconds = 1;
+    private double recentWorkerSeconds;
+    private double recentUnannouncedCount;
+    private long observedMicros;
+
+    public RevocationEstimator(Fleet fleet) {
+        this.fleet = fleet;
+    }
+
+    public void importStatistics(RevocationStatistics statistics) {
+        statisticsByPool.clear();
+        statistics
+                .getPoolsList()
+                .forEach(pool -> statisticsByPool.put(pool.getPool(), pool.toBuilder()));
+        totals.clear().mergeFrom(statistics).clearPools();
+    }
+
+    public RevocationStatistics.Builder exportStatistics() {
+        RevocationStatistics.Builder statistics =
+                totals.clone().setRecentLossCount(unclassifiedLosses.size());
+        statisticsByPool.values().forEach(pool -> statistics.addPools(pool.build()));
+        return statistics;
+    }
+
+    /** {@code isAnnounced} means that a notice came early enough to move the data in use. */
+    public void recordLoss(long nowMicros, long workerId, String pool, boolean isAnnounced) {
+        unclassifiedLosses.add(new Loss(nowMicros, workerId, pool, isAnnounced));
+    }
+
+    /** Forgets the loss of a worker that has registered again. */
+    public void retractLoss(long workerId) {
+        unclassifiedLosses.removeIf(loss -> loss.workerId() == workerId);
+    }
+
+    public EarlierRun getEarlierRun() {
+        return new EarlierRun(
+                totals.getLastPlanHash(), List.copyOf(totals.getLastStageEndSecondsList()));
+    }
+
+    public void recordJobEnd(JobRun job) {
+        if (job.isCommitDecided) {
+            EarlierRun run = EarlierRun.describeJob(job);
+            totals.setLastPlanHash(run.planHash())
+                    .clearLastStageEndSeconds()
+                    .addAllLastStageEndSeconds(run.stageEndSeconds());
+        }
+        classifyLosses(Long.MAX_VALUE);
+        totals.setJobCount(totals.getJobCount() * DISCOUNT_PER_JOB + 1)
+                .setObservedSeconds(totals.getObservedSeconds() * DISCOUNT_PER_JOB)
+                .setAnnouncedBurstCount(totals.getAnnouncedBurstCount() * DISCOUNT_PER_JOB)
+                .setUnannouncedBurstCount(totals.getUnannouncedBurstCount() * DISCOUNT_PER_JOB)
+                .setBurstShareSum(totals.getBurstShareSum() * DISCOUNT_PER_JOB);
+        for (PoolStatistics.Builder pool : statisticsByPool.values()) {
+            pool.setWorkerSeconds(pool.getWorkerSeconds() * DISCOUNT_PER_JOB)
+                    .setAnnouncedCount(pool.getAnnouncedCount() * DISCOUNT_PER_JOB)
+                    .setUnannouncedCount(pool.getUnannouncedCount() * DISCOUNT_PER_JOB);
+        }
+    }
+
+    /** Starts an observation period: the time without a job is not observed. */
+    public void resumeObservation(long nowMicros) {
+        observedMicros = nowMicros;
+    }
+
+    /** Adds the time since the last call, during which a job of {@code jobSeconds} was running. */
+    public void observeFleet(long nowMicros, double jobSeconds) {
+        double seconds = (nowMicros - observedMicros) / 1e6;
+        observedMicros = nowMicros;
+        this.jobSeconds = jobSeconds;
+        totals.setObservedSeconds(totals.getObservedSeconds() + seconds);
+        for (WorkerState worker : fleet.getWorkers()) {
+            PoolStatistics.Builder pool = getPool(worker.pool);
+            pool.setWorkerSeconds(pool.getWorkerSeconds() + seconds);
+        }
+        double decay = Math.exp(-seconds / (RECENT_WINDOW_FRACTION * jobSeconds));
+        recentWorkerSeconds = recentWorkerSeconds * decay + seconds * fleet.getWorkerCount();
+        recentUnannouncedCount *= decay;
+        classifyLosses(nowMicros);
+        updateRiskyPools();
+    }
+
+    private void classifyLosses(long nowMicros) {
+        long windowMicros = (long) (BURST_WINDOW_FRACTION * jobSeconds * 1e6);
+        while (!unclassifiedLosses.isEmpty()
+                && unclassifiedLosses.getFirst().timeMicros() + windowMicros < nowMicros) {
+            int lossCount = unclassifiedLosses.size();
+            double fraction = (double) lossCount / (lossCount + fleet.getWorkerCount());
+            if (lossCount >= MIN_BURST_COUNT && fraction >= MIN_BURST_FRACTION) {
+                if (unclassifiedLosses.getLast().timeMicros() + windowMicros / 2 > nowMicros
+                        && unclassifiedLosses.getFirst().timeMicros() + 3 * windowMicros
+                                > nowMicros) {
+                    return;
+                }
+                if (2 * unclassifiedLosses.stream().filter(Loss::isAnnounced).count() > lossCount) {
+                    totals.setAnnouncedBurstCount(totals.getAnnouncedBurstCount() + 1);
+                } else {
+                    totals.setUnannouncedBurstCount(totals.getUnannouncedBurstCount() + 1);
+                }
+                totals.setBurstShareSum(totals.getBurstShareSum() + fraction);
+                unclassifiedLosses.clear();
+                return;
+            }
+            Loss loss = unclassifiedLosses.removeFirst();
+            PoolStatistics.Builder pool = getPool(loss.pool());
+            if (loss.isAnnounced()) {
+                pool.setAnnouncedCount(pool.getAnnouncedCount() + 1);
+            } else {
+                pool.setUnannouncedCount(pool.getUnannouncedCount() + 1);
+                recentUnannouncedCount++;
+            }
+        }
+    }
+
+    /** A pool is risky if its long-term rate is high, or if it is being reclaimed right now. */
+    private void updateRiskyPools() {
+        riskyPools.clear();
+        Map<String, Integer> currentLossCounts = new HashMap<>();
+        unclassifiedLosses.forEach(loss -> currentLossCounts.merge(loss.pool(), 1, Integer::sum));
+        fleet.getDrainingWorkers()
+                .forEach(worker -> currentLossCounts.merge(worker.pool, 1, Integer::sum));
+        double workersPerPool =
+                (double) fleet.getWorkerCount() / Math.max(1, statisticsByPool.size());
+        double lowestRate = Double.POSITIVE_INFINITY;
+        for (PoolStatistics.Builder pool : statisticsByPool.values()) {
+            // Adding two standard deviations keeps a pool with few observations from looking safe.
+            double lossCount = pool.getAnnouncedCount() + pool.getUnannouncedCount();
+            lowestRate =
+                    Math.min(
+                            lowestRate,
+                            (lossCount + 2 * Math.sqrt(lossCount) + 2) / pool.getWorkerSeconds());
+        }
+        for (PoolStatistics.Builder pool : statisticsByPool.values()) {
+            double lossCount = pool.getAnnouncedCount() + pool.getUnannouncedCount();
+            boolean isBeingReclaimed =
+                    currentLossCounts.getOrDefault(pool.getPool(), 0)
+                            >= Math.max(2, 0.08 * workersPerPool);
+            if (isBeingReclaimed
+                    || lossCount > RISKY_RATE_FACTOR * lowestRate * pool.getWorkerSeconds()) {
+                riskyPools.add(pool.getPool());
+            }
+        }
+    }
+
+    public boolean isPoolRisky(String pool) {
+        return !riskyPools.isEmpty() && riskyPools.contains(pool);
+    }
+
+    /** Returns the mean duration of earlier jobs, or 0 without any. */
+    public double getMeanJobSeconds() {
+        return totals.getJobCount() == 0 ? 0 : totals.getObservedSeconds() / totals.getJobCount();
+    }
+
+    public RevocationRates estimateRates() {
+        double workerSeconds = 0;
+        double announcedCount = 0;
+        double unannouncedCount = 0;
+        for (PoolStatistics.Builder pool : statisticsByPool.values()) {
+            workerSeconds += pool.getWorkerSeconds();
+            announcedCount += pool.getAnnouncedCount();
+            unannouncedCount += pool.getUnannouncedCount();
+        }
+        double exposureSeconds = workerSeconds + PRIOR_JOBS_PER_LOSS * jobSeconds;
+        double longTermRate = (unannouncedCount + 1) / exposureSeconds;
+        // With few losses on record the long-term rate has little weight, so a bad run shows
+        // early.
+        double weight = Math.min(LONG_TERM_WEIGHT, recentWorkerSeconds * longTermRate * 3);
+        double unannouncedRate =
+                weight == 0
+                        ? longTermRate
+                        : (recentUnannouncedCount + weight)
+                                / (recentWorkerSeconds + weight / longTermRate);
+        // A drain saves the data in use, but not all that a rebuild would read.
+        double observedBurstCount =
+                totals.getUnannouncedBurstCount() + 0.5 * totals.getAnnouncedBurstCount();
+        // The prior fades faster than evidence would demand, because most fleets never see a burst.
+        double burstCount = observedBurstCount + 1 / (1 + totals.getJobCount());
+        double burstFraction =
+                (totals.getBurstShareSum() + PRIOR_BURST_FRACTION)
+                        / (totals.getUnannouncedBurstCount() + totals.getAnnouncedBurstCount() + 1);
+        return new RevocationRates(
+                unannouncedRate,
+                announcedCount / exposureSeconds,
+                burstCount / (totals.getObservedSeconds() + jobSeconds),
+                Math.max(PRIOR_BURST_FRACTION, burstFraction));
+    }
+
+    private PoolStatistics.Builder getPool(String pool) {
+        return statisticsByPool.computeIfAbsent(
+                pool, _ -> PoolStatistics.newBuilder().setPool(pool));
+    }
+}

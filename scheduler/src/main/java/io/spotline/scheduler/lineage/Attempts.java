@@ -1,0 +1,177 @@
+package io.spotline.scheduler.lineage;
+
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Edge;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.ImmutableLists;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Starts and ends attempts, and keeps the load of workers and jobs in step with them. */
+public final class Attempts {
+    private static final long REBUILD_PRIORITY = -(1L << 32);
+
+    private final Fleet fleet;
+    private final Lineage lineage;
+    private final LocationPublisher locations;
+    private final Outbox outbox;
+
+    /** Stages whose attempts may have become blocked or unblocked. */
+    private final Set<StageRun> affectedStages = new LinkedHashSet<>();
+
+    private int storeAttemptCount;
+
+    public Attempts(Fleet fleet, Lineage lineage, LocationPublisher locations, Outbox outbox) {
+        this.fleet = fleet;
+        this.lineage = lineage;
+        this.locations = locations;
+        this.outbox = outbox;
+    }
+
+    /** Returns whether any attempt reads input from the object store or writes output to it. */
+    public boolean isStoreInUse() {
+        return storeAttemptCount > 0;
+    }
+
+    public void leaseTask(Task task, WorkerState worker) {
+        StageRun stage = task.stage;
+        Attempt attempt = addAttempt(outbox.createId(), task, worker, false);
+        TaskSpec.Builder spec =
+                TaskSpec.newBuilder()
+                        .setAttemptId(attempt.id)
+                        .setKey(task.partition.createKey())
+                        .setLayout(stage.layout)
+                        .setIsolated(task.failures != null && task.failures.needsIsolation)
+                        .addAllInputs(stage.inputEdges.computeRanges(task))
+                        .setPriority((stage.isCompleted() ? REBUILD_PRIORITY : 0) - stage.depth);
+        if (stage.plan.hasSource()) {
+            spec.addAllSplits(stage.plan.getSource().getTasks(task.index).getSplitsList());
+            SourceTask firstTask = stage.plan.getSource().getTasks(0);
+            if (firstTask.hasFirstObject()) {
+                spec.setFirstObject(firstTask.getFirstObject());
+            }
+        }
+        locations.subscribeToInputs(worker, stage);
+        outbox.getMessage(worker).addTasks(spec);
+    }
+
+    /** Tracks the attempt {@code report} of {@code task}, which an earlier leader has leased. */
+    public void adoptAttempt(Task task, WorkerState worker, RunningTask report) {
+        Attempt attempt =
+                addAttempt(report.getAttemptId(), task, worker, report.getInputsFetched());
+        // Whether it has a slot is unknown; assuming so keeps it from being moved.
+        attempt.hasStarted = report.getInputsFetched();
+        attempt.progressMicros -= report.getSlotMicros();
+    }
+
+    private Attempt addAttempt(
+            long attemptId, Task task, WorkerState worker, boolean hasFetchedInputs) {
+        StageRun stage = task.stage;
+        Attempt attempt = new Attempt(attemptId, task, worker, outbox.getNowMicros());
+        attempt.hasFetchedInputs = hasFetchedInputs;
+        attempt.isBlocked = true;
+        setBlocked(attempt, !hasFetchedInputs && stage.inputEdges.blocksTask(task));
+        worker.attemptsById.put(attemptId, attempt);
+        task.attempts = ImmutableLists.addElement(task.attempts, attempt);
+        stage.attempts.add(attempt);
+        stage.job.runningStages.add(stage);
+        stage.lineage.runnableRanks.clear(task.rank);
+        storeAttemptCount += stage.usesStore() ? 1 : 0;
+        lineage.markChanged(task.partition);
+        return attempt;
+    }
+
+    public void markFetched(Attempt attempt) {
+        if (!attempt.hasFetchedInputs) {
+            attempt.hasFetchedInputs = true;
+            setBlocked(attempt, false);
+            lineage.markChanged(attempt.task.partition);
+        }
+    }
+
+    public void markStarted(Attempt attempt) {
+        markFetched(attempt);
+        attempt.hasStarted = true;
+        attempt.progressMicros = outbox.getNowMicros();
+    }
+
+    public void removeAttempt(Attempt attempt) {
+        Task task = attempt.task;
+        StageRun stage = task.stage;
+        setBlocked(attempt, true);
+        attempt.worker.attemptsById.remove(attempt.id);
+        task.attempts = ImmutableLists.removeElement(task.attempts, attempt);
+        stage.attempts.remove(attempt);
+        if (stage.attempts.isEmpty()) {
+            stage.job.runningStages.remove(stage);
+        }
+        storeAttemptCount -= stage.usesStore() ? 1 : 0;
+        lineage.markChanged(task.partition);
+    }
+
+    /** Ends an attempt without a result, and counts its slot time as recomputed. */
+    public void cancelAttempt(Attempt attempt) {
+        if (attempt.hasStarted) {
+            attempt.task.stage.job.addRecomputedMicros(
+                    outbox.getNowMicros() - attempt.progressMicros);
+        }
+        if (attempt.worker.isRegistered) {
+            outbox.getMessage(attempt.worker).addCancelledAttemptIds(attempt.id);
+        }
+        removeAttempt(attempt);
+    }
+
+    /** Cancels rebuilds whose demand has ended: nothing would rebuild their inputs. */
+    public void cancelUnneededAttempts(JobRun job) {
+        job.runningStages.stream()
+                .filter(stage -> stage.results.count == stage.partitions.size())
+                .flatMap(stage -> stage.attempts.stream())
+                .filter(
+                        attempt ->
+                                attempt.task.partition.isAvailable()
+                                        || !attempt.task.partition.isRequired())
+                .toList()
+                .forEach(this::cancelAttempt);
+    }
+
+    /** Call after a partition of {@code stage} has been lost or has come back. */
+    public void markAvailabilityChanged(StageRun stage) {
+        if (!stage.isCompleted()) {
+            return;
+        }
+        for (Edge edge : stage.outputEdges) {
+            if (!edge.consumer.attempts.isEmpty() && edge.mayHaveChangedReadiness()) {
+                affectedStages.add(edge.consumer);
+            }
+        }
+    }
+
+    /** Takes blocked attempts out of the load, which guarantees that a rebuild can be leased. */
+    public void updateBlockedAttempts() {
+        for (StageRun stage : affectedStages) {
+            for (Attempt attempt : stage.attempts) {
+                setBlocked(
+                        attempt,
+                        !attempt.hasFetchedInputs && stage.inputEdges.blocksTask(attempt.task));
+            }
+        }
+        affectedStages.clear();
+    }
+
+    private void setBlocked(Attempt attempt, boolean isBlocked) {
+        if (attempt.isBlocked != isBlocked) {
+            attempt.isBlocked = isBlocked;
+            attempt.progressMicros = outbox.getNowMicros();
+            attempt.task.stage.job.load += isBlocked ? -1 : 1;
+            fleet.addLoad(attempt.worker, isBlocked ? -1 : 1);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.spotline.scheduler.lineage;
+
+import io.spotline.scheduler.state.CheckpointState;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Decides which tasks must run. Three rules:
+ *
+ * <ol>
+ *   <li>A partition is required until its first result, and while something demands it.
+ *   <li>A required partition without a holder is restored if it is in a saved checkpoint, and is
+ *       otherwise computed.
+ *   <li>A task that must be computed demands its inputs until an attempt has fetched them.
+ * </ol>
+ *
+ * <p>Demand over an all-to-all edge is one counter per stage, and changes spread through a queue,
+ * so the cost is proportional to the change and independent of the lineage's depth.
+ */
+public final class Lineage {
+    private final Deque<Partition> changedPartitions = new ArrayDeque<>();
+
+    /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
+    public void markChanged(Partition partition) {
+        partition.stage.lineage.missingIndexes.set(partition.index, !partition.isAvailable());
+        changedPartitions.add(partition);
+    }
+
+    public void addDemand(Partition partition, int demandChange) {
+        partition.addDemand(demandChange, changedPartitions);
+    }
+
+    /** Replaces the demand of an unresolved stage by that of its tasks. */
+    public void activateStage(StageRun stage) {
+        stage.partitions.forEach(this::markChanged);
+        propagateChanges();
+        stage.inputEdges.endUnresolvedDemand(changedPartitions);
+    }
+
+    public void propagateChanges() {
+        for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
+            updatePartition(partition);
+        }
+    }
+
+    private void updatePartition(Partition partition) {
+        StageRun stage = partition.stage;
+        Task task = partition.task;
+        boolean isAbsent = partition.isRequired() && !partition.isAvailable();
+        boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
+        boolean mustCompute = isAbsent && !partition.isRestorable();
+        boolean isRunnable = mustCompute && task.attempts.isEmpty();
+        stage.lineage.restorableIndexes.set(partition.index, mustRestore);
+        stage.lineage.runnableRanks.set(task.rank, isRunnable);
+        if (mustRestore) {
+            stage.job.restorableStages.add(stage);
+        } else if (isRunnable) {
+            stage.job.runnableStages.add(stage);
+        }
+        stage.inputEdges.updateDemand(
+                task, mustCompute && !task.hasFetchedInputs(), changedPartitions);
+    }
+
+    /**
+     * Call after {@code changedStage} completes or its checkpoint is saved. A stage stops retaining
+     * its inputs once it is complete and either durable or itself no longer retained.
+     */
+    public static void updateRetention(StageRun changedStage) {
+        Deque<StageRun> stages = new ArrayDeque<>(List.of(changedStage));
+        for (StageRun stage; (stage = stages.poll()) != null; ) {
+            boolean isDurable = stage.isSink() || stage.checkpoint.state == CheckpointState.SAVED;
+            if (!stage.lineage.retainsInputs
+                    || !stage.isCompleted()
+                    || (stage.isRetained() && !isDurable)) {
+                continue;
+            }
+            stage.lineage.retainsInputs = false;
+            for (StageRun input : stage.inputs) {
+                input.lineage.releasedConsumerCount++;
+                if (!input.isRetained()) {
+                    input.copies.stopCopying();
+                    input.job.retainedStages.remove(input);
+                    input.job.obsoleteStages.add(input);
+                    stages.add(input);
+                }
+            }
+        }
+    }
+}

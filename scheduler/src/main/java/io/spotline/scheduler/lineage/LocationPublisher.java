@@ -1,0 +1,177 @@
+package io.spotline.scheduler.lineage;
+
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.StageKey;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells readers where partitions are. All subscribers of a stage share one table and the same
+ * deltas. A delta is sent at once when an advertised holder is gone or a lost partition is back.
+ * Second holders that the table lacks follow in batches, and further copies cause no traffic.
+ */
+public final class LocationPublisher {
+    /** Limits the deltas that only add second holders to 200 messages per second and stage. */
+    public static final long COPY_DELAY_MICROS_PER_SUBSCRIBER = 5000;
+
+    private static final class Subscription {
+        final Set<WorkerState> subscribers = new LinkedHashSet<>();
+        final Set<Partition> changedPartitions = new LinkedHashSet<>();
+        final List<Partition> copiedPartitions = new ArrayList<>();
+        long firstCopyMicros;
+        @Nullable LocationUpdate table;
+    }
+
+    private final Map<StageRun, Subscription> subscriptionsByStage = new LinkedHashMap<>();
+    private final Outbox outbox;
+
+    public LocationPublisher(Outbox outbox) {
+        this.outbox = outbox;
+    }
+
+    public void subscribeToInputs(WorkerState worker, StageRun consumer) {
+        for (StageRun input : consumer.inputs) {
+            Subscription subscription =
+                    subscriptionsByStage.computeIfAbsent(input, _ -> new Subscription());
+            if (subscription.subscribers.add(worker)) {
+                if (subscription.table == null) {
+                    subscription.table = createUpdate(input, input.partitions, true);
+                }
+                outbox.getMessage(worker).addLocations(subscription.table);
+            }
+        }
+    }
+
+    /** Call after the holders of {@code partition} have changed. */
+    public void updateHolders(Partition partition) {
+        Subscription subscription = subscriptionsByStage.get(partition.stage);
+        if (subscription == null) {
+            return;
+        }
+        boolean isCurrent =
+                partition.primaryHolder != null
+                        && partition.holders.contains(partition.primaryHolder)
+                        && (partition.alternateHolder == null
+                                || partition.holders.contains(partition.alternateHolder));
+        if (!isCurrent) {
+            subscription.changedPartitions.add(partition);
+            subscription.table = null;
+        } else if (partition.alternateHolder == null && partition.holders.size() == 2) {
+            if (subscription.copiedPartitions.isEmpty()) {
+                subscription.firstCopyMicros = outbox.getNowMicros();
+            }
+            subscription.copiedPartitions.add(partition);
+        }
+    }
+
+    public void removeWorker(WorkerState worker) {
+        subscriptionsByStage
+                .values()
+                .forEach(subscription -> subscription.subscribers.remove(worker));
+    }
+
+    public void removeJob(JobRun job) {
+        subscriptionsByStage.keySet().removeIf(stage -> stage.job == job);
+    }
+
+    public void publishDeltas() {
+        subscriptionsByStage.forEach(
+                (stage, subscription) -> {
+                    addDueCopies(subscription);
+                    if (!subscription.changedPartitions.isEmpty()) {
+                        LocationUpdate delta =
+                                createUpdate(stage, subscription.changedPartitions, false);
+                        subscription.changedPartitions.clear();
+                        subscription.subscribers.forEach(
+                                worker -> outbox.getMessage(worker).addLocations(delta));
+                    }
+                });
+    }
+
+    private void addDueCopies(Subscription subscription) {
+        long delayMicros = COPY_DELAY_MICROS_PER_SUBSCRIBER * subscription.subscribers.size();
+        if (!subscription.copiedPartitions.isEmpty()
+                && outbox.getNowMicros() >= subscription.firstCopyMicros + delayMicros) {
+            subscription.changedPartitions.addAll(subscription.copiedPartitions);
+            subscription.copiedPartitions.clear();
+            subscription.table = null;
+        }
+    }
+
+    /** Must be the last step of a pass, because workers apply releases after tables. */
+    public void releaseUnreadStages() {
+        for (var entries = subscriptionsByStage.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<StageRun, Subscription> entry = entries.next();
+            if (!entry.getKey().isFrontier() && !entry.getKey().hasActiveReader()) {
+                StageKey key = createKey(entry.getKey());
+                entry.getValue()
+                        .subscribers
+                        .forEach(worker -> outbox.getMessage(worker).addReleasedInputs(key));
+                entries.remove();
+            }
+        }
+    }
+
+    private static StageKey createKey(StageRun stage) {
+        return StageKey.newBuilder().setJobId(stage.job.id).setStageIndex(stage.index).build();
+    }
+
+    private static LocationUpdate createUpdate(
+            StageRun stage, Collection<Partition> partitions, boolean isFullTable) {
+        LocationUpdate.Builder update = LocationUpdate.newBuilder().setStage(createKey(stage));
+        Map<WorkerState, Integer> peerNumbers = new HashMap<>();
+        for (Partition partition : partitions) {
+            partition.primaryHolder = chooseHolder(partition, partition.primaryHolder, null);
+            partition.alternateHolder =
+                    chooseHolder(partition, partition.alternateHolder, partition.primaryHolder);
+            if (isFullTable) {
+                update.addDigests(partition.digest);
+            } else {
+                update.addPartitionIndexes(partition.index);
+            }
+            update.addPrimaryHolders(addPeer(update, peerNumbers, partition.primaryHolder));
+            update.addAlternateHolders(addPeer(update, peerNumbers, partition.alternateHolder));
+        }
+        return update.build();
+    }
+
+    /** Keeps an advertised holder while it lasts, so that all subscribers agree on it. */
+    private static @Nullable WorkerState chooseHolder(
+            Partition partition, @Nullable WorkerState advertised, @Nullable WorkerState excluded) {
+        if (advertised != null
+                && advertised != excluded
+                && partition.holders.contains(advertised)) {
+            return advertised;
+        }
+        WorkerState choice = null;
+        for (WorkerState holder : partition.holders) {
+            if (holder != excluded
+                    && (choice == null || (choice.isDraining && !holder.isDraining))) {
+                choice = holder;
+            }
+        }
+        return choice;
+    }
+
+    private static int addPeer(
+            LocationUpdate.Builder update,
+            Map<WorkerState, Integer> peerNumbers,
+            @Nullable WorkerState worker) {
+        return worker == null
+                ? 0
+                : peerNumbers.computeIfAbsent(
+                        worker, _ -> update.addPeers(worker.peer).getPeersCount());
+    }
+}

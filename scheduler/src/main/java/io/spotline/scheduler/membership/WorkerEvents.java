@@ -1,0 +1,201 @@
+package io.spotline.scheduler.membership;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.scheduler.dispatch.DeterminismVerifier;
+import io.spotline.scheduler.dispatch.FailureHandler;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.policy.ProtectionPlanner;
+import io.spotline.scheduler.progress.PartitionCatalog;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.Replicator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what workers report about their tasks and transfers. */
+public final class WorkerEvents {
+
+    private final Map<Long, JobRun> jobsById;
+
+    private final Attempts attempts;
+    private final PartitionCatalog catalog;
+    private final Replicator replicator;
+    private final CheckpointTransfers checkpoints;
+    private final FailureHandler failures;
+    private final DeterminismVerifier verifier;
+    private final ProtectionPlanner planner;
+    private final CopyCostEstimator copyCosts;
+    private final Outbox outbox;
+
+    public WorkerEvents(
+            Map<Long, JobRun> jobsById,
+            Attempts attempts,
+            PartitionCatalog catalog,
+            Replicator replicator,
+            CheckpointTransfers checkpoints,
+            FailureHandler failures,
+            DeterminismVerifier verifier,
+            ProtectionPlanner planner,
+            CopyCostEstimator copyCosts,
+            Outbox outbox) {
+        this.jobsById = jobsById;
+        this.attempts = attempts;
+        this.catalog = catalog;
+        this.replicator = replicator;
+        this.checkpoints = checkpoints;
+        this.failures = failures;
+        this.verifier = verifier;
+        this.planner = planner;
+        this.copyCosts = copyCosts;
+        this.outbox = outbox;
+    }
+
+    private @Nullable Partition findPartition(PartitionKey key) {
+        JobRun job = jobsById.get(key.getJobId());
+        return job == null ? null : job.findPartition(key);
+    }
+
+    /** Takes over the partitions and attempts that a registering worker already has. */
+    public void adoptInventory(WorkerState worker, Registration registration) {
+        for (PartitionInfo info : registration.getPartitionsList()) {
+            Partition partition = findPartition(info.getKey());
+            if (partition == null) {
+                // Metadata that was recovered from the decision log can be older than the worker.
+                outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+                continue;
+            }
+            catalog.acceptPartition(partition, info, worker);
+            if (info.getObjectId() != 0
+                    && !partition.stage.isSink()
+                    && partition.digest == info.getDigest()) {
+                checkpoints.acceptObject(partition, info.getObjectId());
+            }
+        }
+        for (RunningTask task : registration.getTasksList()) {
+            Partition partition = findPartition(task.getKey());
+            if (partition == null || partition.isAvailable() || partition.isRestorable()) {
+                outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
+            } else {
+                attempts.adoptAttempt(partition.task, worker, task);
+            }
+        }
+        for (RunningTask suspect : registration.getCrash().getSuspectsList()) {
+            Partition partition = findPartition(suspect.getKey());
+            if (partition != null) {
+                failures.recordCrash(
+                        partition.task, suspect.getAttemptId(), worker, registration.getCrash());
+            }
+        }
+    }
+
+    public void applyFetch(WorkerState worker, long attemptId, boolean hasStarted) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null && hasStarted) {
+            attempts.markStarted(attempt);
+        } else if (attempt != null) {
+            attempts.markFetched(attempt);
+        }
+    }
+
+    public void applySuccess(WorkerState worker, TaskSucceeded result) {
+        Partition partition = findPartition(result.getPartition().getKey());
+        if (partition == null) {
+            return;
+        }
+        StageRun stage = partition.stage;
+        Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (attempt != null) {
+            attempts.removeAttempt(attempt);
+            if (partition.hasResult) {
+                stage.counters.recordRebuild();
+                stage.job.counters.setRebuiltPartitionCount(
+                        stage.job.counters.getRebuiltPartitionCount() + 1);
+                stage.job.addRecomputedMicros(result.getPartition().getComputeMicros());
+            }
+        }
+        failures.recordSuccess(partition.task, worker);
+        worker.hasFinishedTask = true;
+        stage.job.jarHolder = worker;
+        if (stage.results.count == 0) {
+            planner.requestEvaluation();
+        }
+        if (!worker.isQuarantined && verifier.verifyResult(partition.task, worker, result)) {
+            catalog.acceptPartition(partition, result.getPartition(), worker);
+        }
+    }
+
+    public void applyFailure(WorkerState worker, TaskFailed result) {
+        Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (attempt == null) {
+            return;
+        }
+        JobRun job = attempt.task.stage.job;
+        attempts.removeAttempt(attempt);
+        job.addRecomputedMicros(result.getComputeMicros());
+        failures.recordFailure(attempt.task, worker, result.getKind(), result.getFailure());
+    }
+
+    public void applyTransfer(WorkerState worker, TransferFinished result) {
+        Partition partition = findPartition(result.getPartition().getKey());
+        if (partition == null) {
+            return;
+        }
+        boolean isSuccess = result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
+        switch (result.getKind()) {
+            case TRANSFER_KIND_COPY -> {
+                replicator.finishCopy(worker, result.getTransferId(), isSuccess);
+                if (isSuccess) {
+                    JobReport.Builder counters = partition.stage.job.counters;
+                    counters.setCopiedBytes(
+                            counters.getCopiedBytes() + (double) partition.storedBytes);
+                    copyCosts.addCopy(partition.storedBytes, result.getCopyCpuMicros());
+                }
+            }
+            case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
+            case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);
+            case UNRECOGNIZED -> {}
+        }
+        if (isSuccess
+                && result.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
+                && !worker.isQuarantined) {
+            catalog.acceptPartition(partition, result.getPartition(), worker);
+        }
+    }
+
+    public void applyCorruption(WorkerState worker, PartitionKey key) {
+        Partition partition = findPartition(key);
+        if (partition == null) {
+            return;
+        }
+        worker.quarantinedPartitions.remove(partition);
+        if (partition.holders.contains(worker)) {
+            JobRun job = partition.stage.job;
+            job.counters.setCorruptPartitionCount(job.counters.getCorruptPartitionCount() + 1);
+            outbox.logMessage(
+                    job.id,
+                    "the file of partition "
+                            + partition.index
+                            + " of "
+                            + partition.stage
+                            + " on "
+                            + worker
+                            + " is corrupt or absent");
+            catalog.removeHolder(partition, worker);
+        }
+    }
+}

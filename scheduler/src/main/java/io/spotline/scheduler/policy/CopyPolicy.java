@@ -1,0 +1,246 @@
+package io.spotline.scheduler.policy;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PolicyDecision;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.estimate.RevocationRates;
+import io.spotline.scheduler.state.CheckpointState;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.StageRisk;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.transfer.Replicator;
+import java.util.List;
+
+/** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
+public final class CopyPolicy {
+    private static final String COPY_COUNT_INPUT = "copy_count";
+    private static final int MAX_COPY_COUNT = 10;
+
+    /** All copies of one stage may take this fraction of the fleet's disks. */
+    private static final double MAX_DISK_FRACTION = 0.15;
+
+    /**
+     * A stage is exposed while it is written, while it is read, and through its consumers' lost
+     * partitions.
+     */
+    private static final double BURST_EXPOSURE_FACTOR = 4;
+
+    /**
+     * Lost partitions in a stage that is not repaired accumulate, and open the way to the stages
+     * behind it.
+     */
+    private static final double REPAIR_GAIN_FACTOR = 4;
+
+    /**
+     * A rebuild waits for the slowest stage in use, so a delay below that of another stage counts
+     * only in part. With a weight of 1, two such stages would each wait for the other to be copied.
+     */
+    private static final double BYPASS_WEIGHT = 0.7;
+
+    /** A choice changes only for a gain of this fraction, which stops it from oscillating. */
+    private static final double MIN_GAIN_FRACTION = 0.15;
+
+    private final Replicator replicator;
+
+    CopyPolicy(Replicator replicator) {
+        this.replicator = replicator;
+    }
+
+    /** Updates the copy counts and the risk of {@code stages}, which are in topological order. */
+    void chooseCopyCounts(List<StageRun> stages, CostModel model, double diskBudgetBytes) {
+        for (StageRun stage : stages) {
+            PolicyKind policy = stage.job.policy;
+            if (policy == PolicyKind.ADAPTIVE && stage.isFrontier()) {
+                chooseFrontierCopyCount(stage, model, diskBudgetBytes);
+            } else if (policy != PolicyKind.ADAPTIVE) {
+                stage.copies.chosenCount = Math.max(1, policy.getFixedCopyCount());
+                replicator.setCopyCount(stage, policy.getFixedCopyCount());
+            }
+            model.updateRisk(stage);
+        }
+        for (StageRun stage : stages.reversed()) {
+            if (stage.job.policy == PolicyKind.ADAPTIVE) {
+                chooseRepair(stage, model);
+            }
+        }
+    }
+
+    /** Continues with the copy counts that an earlier leader chose. */
+    public static void inheritChoices(JobRun job, JobReport history) {
+        for (PolicyDecision decision : history.getDecisionsList()) {
+            if (decision.containsInputs(COPY_COUNT_INPUT)) {
+                job.stages.get(decision.getStageIndexes(0)).copies.chosenCount =
+                        (int) decision.getInputsOrThrow(COPY_COUNT_INPUT);
+            }
+        }
+    }
+
+    private void chooseFrontierCopyCount(StageRun stage, CostModel model, double diskBudgetBytes) {
+        int maxCopyCount =
+                (int)
+                        Math.min(
+                                Math.min(MAX_COPY_COUNT, model.workerCount()),
+                                MAX_DISK_FRACTION
+                                        * diskBudgetBytes
+                                        / (1 + stage.results.estimateStoredBytes()));
+        maxCopyCount = Math.min(maxCopyCount, stage.copies.maxCount);
+        double bypassSeconds = findBypassDelaySeconds(stage);
+        int currentCount = stage.copies.chosenCount;
+        int bestCount = 1;
+        double unprotectedSeconds = estimateCostSeconds(stage, model, bypassSeconds, 1);
+        double bestSeconds = unprotectedSeconds;
+        for (int copyCount = 2; copyCount <= maxCopyCount; copyCount++) {
+            double costSeconds = estimateCostSeconds(stage, model, bypassSeconds, copyCount);
+            if (costSeconds < bestSeconds) {
+                bestCount = copyCount;
+                bestSeconds = costSeconds;
+            }
+        }
+        if (currentCount == 0
+                || currentCount > stage.copies.maxCount
+                || (bestCount != currentCount
+                        && bestSeconds
+                                < (1 - MIN_GAIN_FRACTION)
+                                        * estimateCostSeconds(
+                                                stage, model, bypassSeconds, currentCount))) {
+            stage.copies.chosenCount = bestCount;
+            stage.job.addDecision(
+                    model.describeDecision(stage, "copies")
+                            .setDescription(
+                                    "keep "
+                                            + bestCount
+                                            + (bestCount == 1 ? " copy of " : " copies of ")
+                                            + stage)
+                            .putInputs(COPY_COUNT_INPUT, bestCount)
+                            .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
+                            .putInputs(
+                                    "copy_cpu_seconds_per_gb",
+                                    model.copyCost().secondsPerByte() * 1e9)
+                            .putInputs(
+                                    "copy_cpu_seconds_per_file", model.copyCost().secondsPerFile())
+                            .putInputs("unprotected_loss_seconds", unprotectedSeconds)
+                            .setExpectedGainSeconds(unprotectedSeconds - bestSeconds)
+                            .build());
+        }
+        replicator.setCopyCount(stage, stage.copies.chosenCount);
+    }
+
+    /**
+     * Returns the cost of making the copies plus the expected delay from losses. A stage that
+     * survives also shields its consumers from the chain behind it. As in Young's interval, that
+     * benefit lasts about half as long as the chain took to build.
+     */
+    private static double estimateCostSeconds(
+            StageRun stage, CostModel model, double bypassSeconds, int copyCount) {
+        RevocationRates rates = model.rates();
+        boolean isSaved = stage.checkpoint.state == CheckpointState.SAVED;
+        double frontierSeconds = model.estimateFrontierSeconds(stage);
+        double burstSeconds =
+                Math.min(
+                        model.remainingSeconds(),
+                        BURST_EXPOSURE_FACTOR * frontierSeconds
+                                + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
+                                        / 2);
+        double lossSeconds =
+                Math.min(
+                        model.remainingSeconds(),
+                        frontierSeconds
+                                + CostModel.findInputMaximum(stage, risk -> risk.lossChainSeconds)
+                                        / 2);
+        double finishedFraction = (double) stage.results.count / stage.partitions.size();
+        double newCopyCount =
+                copyCount
+                        - 1
+                        - finishedFraction
+                                * Math.clamp(stage.copies.chosenCount - 1, 0, copyCount - 1);
+        double repairedCopyCount =
+                (copyCount > 1 ? copyCount : 0) * rates.computeTotalLossRate() * burstSeconds;
+        double burstDelaySeconds = model.estimateBurstDelaySeconds(stage, copyCount, isSaved);
+        burstDelaySeconds += BYPASS_WEIGHT * Math.max(0, bypassSeconds - burstDelaySeconds);
+        return (newCopyCount + repairedCopyCount) * model.estimateCopySeconds(stage)
+                + rates.burstRate() * burstSeconds * burstDelaySeconds
+                + model.computePartitionLossRate(stage, copyCount)
+                        * lossSeconds
+                        * model.estimateLossDelaySeconds(stage, isSaved);
+    }
+
+    /**
+     * Returns the largest burst delay of the other stages that later stages read around this one.
+     */
+    private static double findBypassDelaySeconds(StageRun stage) {
+        return stage.job.frontierStages.stream()
+                .filter(
+                        other ->
+                                other != stage
+                                        && other.isCompleted()
+                                        && other.consumers.stream()
+                                                .anyMatch(
+                                                        consumer ->
+                                                                !consumer.isCompleted()
+                                                                        && consumer.depth
+                                                                                < stage.depth))
+                .mapToDouble(other -> other.risk.burstDelaySeconds)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Repairs a stage behind the frontier while rebuilds would read it often enough to pay for
+     * that.
+     */
+    private void chooseRepair(StageRun stage, CostModel model) {
+        StageRisk risk = stage.risk;
+        RevocationRates rates = model.rates();
+        risk.burstReadRate = stage.isFrontier() ? rates.burstRate() : 0;
+        risk.lossReadRate = stage.isFrontier() ? model.computePartitionLossRate(stage, 1) : 0;
+        for (StageRun consumer : stage.consumers) {
+            if (consumer.isCompleted() && consumer.lineage.retainsInputs) {
+                int copyCount = Math.max(1, consumer.copies.targetCount);
+                risk.burstReadRate =
+                        Math.max(
+                                risk.burstReadRate,
+                                consumer.risk.burstReadRate
+                                        * consumer.risk.burstPartitionLossProbability);
+                double lossRateFraction =
+                        model.computePartitionLossRate(consumer, copyCount)
+                                / model.computePartitionLossRate(consumer, 1);
+                risk.lossReadRate =
+                        Math.max(risk.lossReadRate, consumer.risk.lossReadRate * lossRateFraction);
+            }
+        }
+        if (stage.isFrontier()) {
+            return;
+        }
+        int copyCount = Math.max(1, stage.copies.chosenCount);
+        boolean isSaved = stage.checkpoint.state == CheckpointState.SAVED;
+        double gainRate =
+                risk.lossReadRate * model.estimateLossDelaySeconds(stage, isSaved)
+                        + risk.burstReadRate
+                                * (model.estimateBurstDelaySeconds(
+                                                stage, (copyCount + 1) / 2, isSaved)
+                                        - model.estimateBurstDelaySeconds(
+                                                stage, copyCount, isSaved));
+        boolean isRepaired =
+                REPAIR_GAIN_FACTOR * gainRate
+                        > rates.computeTotalLossRate()
+                                * copyCount
+                                * model.estimateCopySeconds(stage);
+        replicator.setCopyCount(
+                stage,
+                isRepaired
+                        ? copyCount
+                        : isRebuildExposed(stage, model) ? Math.min(2, copyCount) : 0);
+    }
+
+    /**
+     * Returns whether a rebuild reads the stage now, and a second copy costs less than the lost
+     * partitions that further losses would open meanwhile, each of which adds a level to that
+     * rebuild.
+     */
+    private static boolean isRebuildExposed(StageRun stage, CostModel model) {
+        double levelSeconds = model.estimateLevelSeconds(stage);
+        return stage.hasActiveReader()
+                && model.computePartitionLossRate(stage, 1) * levelSeconds * levelSeconds
+                        > model.estimateCopySeconds(stage);
+    }
+}

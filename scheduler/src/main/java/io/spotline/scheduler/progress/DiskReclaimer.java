@@ -1,0 +1,144 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.CopyPlacement;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Deletes partitions that nothing can need, and evicts others when a disk passes its budget. */
+public final class DiskReclaimer {
+    /**
+     * Partitions that are evicted when a disk passes {@code startFraction}, down to {@code
+     * endFraction}. Both are above the fraction up to which {@link CopyPlacement} accepts them, so
+     * an evicted copy moves to an emptier disk or is not made again.
+     */
+    private record EvictionClass(
+            double startFraction, double endFraction, Predicate<Partition> includes) {}
+
+    /** Cheapest to lose first. */
+    private static final List<EvictionClass> EVICTION_CLASSES =
+            List.of(
+                    new EvictionClass(
+                            0.7,
+                            0.65,
+                            partition ->
+                                    isBacking(partition)
+                                            && (partition.holders.size() > 1
+                                                    || partition.isRestorable())),
+                    new EvictionClass(0.82, 0.78, DiskReclaimer::isBacking),
+                    new EvictionClass(0.9, 0.85, partition -> partition.countSafeHolders() > 1));
+
+    /** The disk of a failing worker is evicted down to this fraction of its budget. */
+    private static final double FAILING_WORKER_FRACTION = 0.3;
+
+    private static final double RESCAN_FRACTION = 0.01;
+
+    /** One checkpoint can make millions of copies obsolete, and no task is leased during a pass. */
+    static final int MAX_DELETIONS_PER_INTERVAL = 25_000;
+
+    static final long DELETION_INTERVAL_MICROS = 200_000;
+
+    private final Fleet fleet;
+    private final PartitionCatalog catalog;
+    private final CheckpointTransfers checkpoints;
+    private final CopyPlacement placement;
+    private final Outbox outbox;
+    private long intervalEndMicros;
+    private int deletionCount;
+
+    public DiskReclaimer(
+            Fleet fleet,
+            PartitionCatalog catalog,
+            CheckpointTransfers checkpoints,
+            CopyPlacement placement,
+            Outbox outbox) {
+        this.fleet = fleet;
+        this.catalog = catalog;
+        this.checkpoints = checkpoints;
+        this.placement = placement;
+        this.outbox = outbox;
+    }
+
+    public void deleteObsoleteStages(JobRun job) {
+        for (Iterator<StageRun> stages = job.obsoleteStages.iterator(); stages.hasNext(); ) {
+            StageRun stage = stages.next();
+            checkpoints.releaseCheckpoint(stage);
+            // The repair of a corrupt checkpoint can bring an obsolete stage back for a while.
+            if (!stage.hasActiveReader() && deleteCopies(stage)) {
+                placement.removeStage(stage);
+                stages.remove();
+            }
+        }
+    }
+
+    /** Deletes as many copies as the rate limit allows, and returns whether none remains. */
+    private boolean deleteCopies(StageRun stage) {
+        if (outbox.getNowMicros() >= intervalEndMicros) {
+            intervalEndMicros = outbox.getNowMicros() + DELETION_INTERVAL_MICROS;
+            deletionCount = 0;
+        }
+        for (Partition partition : stage.partitions) {
+            if (deletionCount >= MAX_DELETIONS_PER_INTERVAL) {
+                return false;
+            }
+            deletionCount += partition.holders.size();
+            partition.holders.forEach(holder -> catalog.deleteCopy(partition, holder));
+        }
+        return true;
+    }
+
+    /** A disk with nothing to evict is scanned again only after its content has changed. */
+    public void evictPartitions() {
+        for (WorkerState worker : fleet.getWorkers()) {
+            boolean isFailing = worker.isFailing();
+            if (isFailing
+                    || Math.abs(worker.getDiskFraction() - worker.scannedDiskFraction)
+                            > RESCAN_FRACTION) {
+                for (EvictionClass evictionClass : EVICTION_CLASSES) {
+                    if (worker.getDiskFraction()
+                            > (isFailing
+                                    ? FAILING_WORKER_FRACTION
+                                    : evictionClass.startFraction())) {
+                        evictPartitions(
+                                worker,
+                                isFailing ? FAILING_WORKER_FRACTION : evictionClass.endFraction(),
+                                evictionClass.includes());
+                    }
+                }
+                worker.scannedDiskFraction = worker.getDiskFraction();
+            }
+        }
+    }
+
+    private static boolean isBacking(Partition partition) {
+        StageRun stage = partition.stage;
+        return !stage.isFrontier() && partition.demandCount == 0 && !stage.hasActiveReader();
+    }
+
+    private void evictPartitions(
+            WorkerState worker, double targetFraction, Predicate<Partition> isEvictable) {
+        List<Partition> candidates =
+                worker.partitions.stream()
+                        .filter(isEvictable)
+                        .sorted(
+                                Comparator.<Partition>comparingDouble(
+                                                partition -> partition.stage.risk.burstReadRate)
+                                        .thenComparingInt(partition -> partition.stage.index))
+                        .toList();
+        for (Partition partition : candidates) {
+            if (worker.getDiskFraction() <= targetFraction) {
+                return;
+            }
+
+            catalog.deleteCopy(partition, worker);
+        }
+    }
+}

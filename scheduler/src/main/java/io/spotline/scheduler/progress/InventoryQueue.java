@@ -1,0 +1,101 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.StageInventory;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Collects the workers' copies of completed stages, and adds them to the catalog stage by stage.
+ * One stage's partitions fit in the CPU cache, whereas worker by worker, each of millions of copies
+ * would miss it.
+ */
+public final class InventoryQueue {
+    private record Entry(WorkerState worker, StageInventory inventory) {}
+
+    private record StageId(long jobId, int stageIndex) {}
+
+    private final Map<StageId, List<Entry>> entriesByStage = new LinkedHashMap<>();
+    private final Map<Long, JobRun> jobsById;
+    private final PartitionCatalog catalog;
+    private final Lineage lineage;
+    private final Outbox outbox;
+
+    public InventoryQueue(
+            Map<Long, JobRun> jobsById, PartitionCatalog catalog, Lineage lineage, Outbox outbox) {
+        this.jobsById = jobsById;
+        this.catalog = catalog;
+        this.lineage = lineage;
+        this.outbox = outbox;
+    }
+
+    public void addInventories(WorkerState worker, List<StageInventory> inventories) {
+        for (StageInventory inventory : inventories) {
+            entriesByStage
+                    .computeIfAbsent(
+                            new StageId(inventory.getJobId(), inventory.getStageIndex()),
+                            _ -> new ArrayList<>())
+                    .add(new Entry(worker, inventory));
+        }
+    }
+
+    /** Call before a scheduling pass, and before any event that removes a holder. */
+    public void adoptCopies() {
+        entriesByStage.forEach(this::adoptStage);
+        entriesByStage.clear();
+    }
+
+    private void adoptStage(StageId stageId, List<Entry> entries) {
+        JobRun job = jobsById.get(stageId.jobId());
+        if (job == null) {
+            return;
+        }
+        List<Partition> partitions = findCompletedPartitions(job, stageId.stageIndex());
+        // This sequential read also loads the partitions into the cache for the random ones below.
+        long[] digests = partitions.stream().mapToLong(partition -> partition.digest).toArray();
+        for (Entry entry : entries) {
+            // A later registration can have replaced this one.
+            if (entry.worker().isRegistered) {
+                adoptEntry(entry, partitions, digests);
+            }
+        }
+        lineage.propagateChanges();
+    }
+
+    /** Returns no partitions unless the stage has replicated digests and workers can hold it. */
+    private static List<Partition> findCompletedPartitions(JobRun job, int stageIndex) {
+        StageRun stage = job.findStage(stageIndex);
+        return stage != null && stage.isCompleted() && !stage.isSink()
+                ? stage.partitions
+                : List.of();
+    }
+
+    private void adoptEntry(Entry entry, List<Partition> partitions, long[] digests) {
+        StageInventory inventory = entry.inventory();
+        int rowCount = Math.min(inventory.getPartitionIndexesCount(), inventory.getDigestsCount());
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int index = inventory.getPartitionIndexes(rowIndex);
+            long digest = inventory.getDigests(rowIndex);
+            if (index < 0 || index >= digests.length) {
+                outbox.getMessage(entry.worker())
+                        .addDeletedPartitions(
+                                PartitionKey.newBuilder()
+                                        .setJobId(inventory.getJobId())
+                                        .setStageIndex(inventory.getStageIndex())
+                                        .setPartitionIndex(index));
+            } else if (digests[index] == digest) {
+                catalog.acceptCopy(partitions.get(index), entry.worker());
+            } else {
+                catalog.rejectDigest(partitions.get(index), digest);
+            }
+        }
+    }
+}

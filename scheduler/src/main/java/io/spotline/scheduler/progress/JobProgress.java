@@ -1,0 +1,171 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.StageLayouts;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.CommittedOutput;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageLayout;
+import io.spotline.protocol.message.StageResolved;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.report.JobReports;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+
+/** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
+public final class JobProgress {
+    private final Lineage lineage;
+    private final Outbox outbox;
+
+    public JobProgress(Lineage lineage, Outbox outbox) {
+        this.lineage = lineage;
+        this.outbox = outbox;
+    }
+
+    /** A stage's completion and its consumers' layouts share one batch, and so one round trip. */
+    public void proposeRecords(JobRun job) {
+        for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
+            if (!stage.progress.isResolutionProposed
+                    && stage.inputs.stream()
+                            .allMatch(input -> input.progress.isCompletionProposed)) {
+                stage.progress.isResolutionProposed = true;
+                StageLayout layout =
+                        StageLayouts.chooseLayout(stage.plan, stage.inputEdges.createShapes());
+                outbox.proposeRecord(
+                        job.id,
+                        MetadataRecord.newBuilder()
+                                .setStageResolved(
+                                        StageResolved.newBuilder()
+                                                .setStageIndex(stage.index)
+                                                .setLayout(layout)));
+            } else if (!stage.progress.isCompletionProposed
+                    && stage.isResolved()
+                    && stage.results.count == stage.partitions.size()) {
+                stage.progress.isCompletionProposed = true;
+                outbox.proposeRecord(
+                        job.id,
+                        MetadataRecord.newBuilder().setStageCompleted(describeCompletion(stage)));
+                job.advancedStages.addAll(stage.consumers);
+            }
+        }
+        if (!job.isEnding
+                && job.stallReason.isEmpty()
+                && job.completionMicros.size() == job.stages.size()) {
+            job.isEnding = true;
+            outbox.proposeRecord(
+                    job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
+        }
+    }
+
+    public void failJob(JobRun job, Failure failure) {
+        if (!job.isEnding) {
+            job.isEnding = true;
+            JobReport report =
+                    JobReports.createReport(job, outbox.getNowMicros())
+                            .setState(JobStates.FAILED)
+                            .setFailure(failure)
+                            .build();
+            outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setJobEnded(report));
+        }
+    }
+
+    public void applyResolution(JobRun job, StageResolved record, long timeMicros) {
+        StageRun stage = job.stages.get(record.getStageIndex());
+        stage.progress.isResolutionProposed = true;
+        stage.progress.startMicros = timeMicros;
+        stage.resolveLayout(record.getLayout());
+        if (stage.isRetained()) {
+            job.retainedStages.add(stage);
+            job.frontierStages.add(stage);
+        }
+        lineage.activateStage(stage);
+    }
+
+    public void applyCompletion(JobRun job, StageCompleted record, long timeMicros) {
+        StageRun stage = job.stages.get(record.getStageIndex());
+        for (Partition partition : stage.partitions) {
+            int index = partition.index;
+            if (!partition.hasResult) {
+                stage.results.recordResult(
+                        partition,
+                        PartitionInfo.newBuilder()
+                                .setDigest(record.getDigests(index))
+                                .setRecordCount(record.getRecordCounts(index))
+                                .setRawBytes(record.getRawBytes(index))
+                                .setStoredBytes(record.getStoredBytes(index))
+                                .setComputeMicros(record.getComputeMicros(index))
+                                .build());
+                partition.recordObject(stage.isSink() ? record.getObjectIds(index) : 0);
+                lineage.markChanged(partition);
+            }
+        }
+        // isCompleted is part of the sort key of runnableStages.
+        job.runnableStages.remove(stage);
+        stage.progress.isCompletionProposed = true;
+        stage.progress.isCompleted = true;
+        job.runnableStages.add(stage);
+        stage.progress.endMicros = timeMicros;
+        stage.results.adoptTotals(record);
+        for (StageRun input : stage.inputs) {
+            input.progress.completedConsumerCount++;
+            if (!input.isFrontier()) {
+                job.frontierStages.remove(input);
+            }
+        }
+        job.completionMicros.add(timeMicros);
+        job.advancedStages.addAll(stage.consumers);
+        Lineage.updateRetention(stage);
+    }
+
+    public void applyCommit(JobRun job) {
+        job.isEnding = true;
+        job.isCommitDecided = true;
+    }
+
+    public void applyEnd(JobRun job) {
+        job.isEnding = true;
+    }
+
+    private static StageCompleted describeCompletion(StageRun stage) {
+        StageCompleted.Builder record =
+                StageCompleted.newBuilder()
+                        .setStageIndex(stage.index)
+                        .setSpilledBytes(stage.results.spilledBytes)
+                        .addAllHeavyBuckets(stage.results.listHeavyBuckets());
+        for (Partition partition : stage.partitions) {
+            record.addDigests(partition.digest)
+                    .addRecordCounts(partition.recordCount)
+                    .addRawBytes(partition.rawBytes)
+                    .addStoredBytes(partition.storedBytes)
+                    .addComputeMicros(partition.computeMicros);
+            if (stage.isSink()) {
+                record.addObjectIds(partition.objectId);
+            }
+        }
+        return record.build();
+    }
+
+    private static CommitDecided describeCommit(JobRun job) {
+        CommitDecided.Builder record = CommitDecided.newBuilder();
+        for (StageRun stage : job.stages) {
+            if (stage.isSink()) {
+                CommittedOutput.Builder output =
+                        record.addOutputsBuilder()
+                                .setOutputName(stage.plan.getOutputName())
+                                .setFileSuffix(stage.plan.getFileSuffix());
+                for (Partition part : stage.partitions) {
+                    output.addObjectIds(part.objectId)
+                            .addLengths(part.storedBytes)
+                            .addDigests(part.digest);
+                }
+            }
+        }
+        return record.build();
+    }
+}

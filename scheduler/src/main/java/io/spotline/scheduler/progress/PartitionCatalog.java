@@ -1,0 +1,135 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Stage;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.state.ImmutableLists;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.Replicator;
+
+/** Records which workers hold which partitions, and checks every reported digest. */
+public final class PartitionCatalog {
+    private final Lineage lineage;
+    private final Attempts attempts;
+    private final LocationPublisher locations;
+    private final Replicator replicator;
+    private final JobProgress progress;
+    private final Outbox outbox;
+
+    public PartitionCatalog(
+            Lineage lineage,
+            Attempts attempts,
+            LocationPublisher locations,
+            Replicator replicator,
+            JobProgress progress,
+            Outbox outbox) {
+        this.lineage = lineage;
+        this.attempts = attempts;
+        this.locations = locations;
+        this.replicator = replicator;
+        this.progress = progress;
+        this.outbox = outbox;
+    }
+
+    /**
+     * Accepts a partition that {@code worker} has computed or received, unless its digest differs.
+     */
+    public void acceptPartition(Partition partition, PartitionInfo info, WorkerState worker) {
+        StageRun stage = partition.stage;
+        if (!partition.hasResult) {
+            stage.results.recordResult(partition, info);
+        } else if (partition.digest != info.getDigest()) {
+            rejectDigest(partition, info.getDigest());
+            return;
+        }
+        if (stage.isSink()) {
+            if (partition.objectId == 0) {
+                partition.recordObject(info.getObjectId());
+            }
+            lineage.markChanged(partition);
+            cancelRedundantAttempts(partition);
+        } else {
+            acceptCopy(partition, worker);
+        }
+    }
+
+    /** Accepts a copy whose digest the caller has checked. {@code partition} is not of a sink. */
+    void acceptCopy(Partition partition, WorkerState worker) {
+        addHolder(partition, worker);
+        cancelRedundantAttempts(partition);
+    }
+
+    /** Fails the job, because {@code digest} differs from that of the partition's first result. */
+    void rejectDigest(Partition partition, long digest) {
+        progress.failJob(partition.stage.job, describeNondeterminism(partition, digest));
+    }
+
+    private void cancelRedundantAttempts(Partition partition) {
+        if (!partition.task.attempts.isEmpty() && partition.isAvailable()) {
+            partition.task.attempts.forEach(attempts::cancelAttempt);
+        }
+    }
+
+    public void addHolder(Partition partition, WorkerState worker) {
+        if (!partition.holders.contains(worker)) {
+
+            partition.stage.copies.holderCount++;
+            partition.holders = ImmutableLists.addElement(partition.holders, worker);
+            worker.addPartition(partition);
+            if (!partition.stage.isRetained()) {
+                partition.stage.job.obsoleteStages.add(partition.stage);
+            }
+            announceHolders(partition, partition.holders.size() == 1);
+        }
+    }
+
+    public void removeHolder(Partition partition, WorkerState worker) {
+        if (partition.holders.contains(worker)) {
+
+            partition.stage.copies.holderCount--;
+            partition.holders = ImmutableLists.removeElement(partition.holders, worker);
+            worker.removePartition(partition);
+            announceHolders(partition, partition.holders.isEmpty());
+        }
+    }
+
+    void deleteCopy(Partition partition, WorkerState worker) {
+        outbox.getMessage(worker).addDeletedPartitions(partition.createKey());
+        removeHolder(partition, worker);
+    }
+
+    private void announceHolders(Partition partition, boolean hasAvailabilityChanged) {
+        if (hasAvailabilityChanged) {
+            lineage.markChanged(partition);
+            attempts.markAvailabilityChanged(partition.stage);
+        }
+        locations.updateHolders(partition);
+        replicator.markChanged(partition);
+    }
+
+    private static Failure describeNondeterminism(Partition partition, long digest) {
+        Stage plan = partition.stage.plan;
+        String operatorNames = String.join(", ", plan.getOperatorNamesList());
+        return Failure.newBuilder()
+                .setMessage(
+                        String.format(
+                                "nondeterministic function: two runs of partition %d of %s gave different records (digests %s and %s)."
+                                        + " One of the operators [%s] depends on something other than its input, such as time, random numbers or shared state",
+                                partition.index,
+                                partition.stage,
+                                Identifiers.formatId(partition.digest),
+                                Identifiers.formatId(digest),
+                                operatorNames))
+                .setStageName(plan.getName())
+                .setOperatorName(operatorNames)
+                .setInput("partition " + partition.index)
+                .build();
+    }
+}

@@ -1,0 +1,145 @@
+package io.spotline.scheduler.report;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.TimelineSample;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Bills worker time to the running jobs, and replicates their counters and history. */
+public final class Accountant {
+    /** Samples get farther apart as a job runs, so that a timeline stays below a few thousand. */
+    private static final double SAMPLE_INTERVAL_FRACTION = 0.005;
+
+    private final Map<String, Double> pricesByPool = new HashMap<>();
+    private final Collection<JobRun> jobs;
+    private final Fleet fleet;
+    private final Outbox outbox;
+    private double priceSum;
+    private long billedMicros;
+
+    public Accountant(Collection<JobRun> jobs, Fleet fleet, Outbox outbox) {
+        this.jobs = jobs;
+        this.fleet = fleet;
+        this.outbox = outbox;
+    }
+
+    double getPrice(String pool) {
+        return pricesByPool.getOrDefault(pool, 1.0);
+    }
+
+    double getMeanPrice() {
+        return priceSum / Math.max(1, fleet.getWorkerCount());
+    }
+
+    /** Returns the fraction of the fleet that each job pays for. */
+    double getFleetFraction() {
+        return 1.0 / Math.max(1, jobs.size());
+    }
+
+    public void setPrice(PriceChanged record) {
+        pricesByPool.put(record.getPool(), record.getPrice());
+        updatePriceSum();
+    }
+
+    /** Call after the set of workers has changed. */
+    public void updatePriceSum() {
+        priceSum = 0;
+        fleet.getWorkers().forEach(worker -> priceSum += getPrice(worker.pool));
+    }
+
+    /** Bills the fleet up to the current time. Call before the fleet, prices or jobs change. */
+    public void billFleet() {
+        long nowMicros = outbox.getNowMicros();
+        if (nowMicros > billedMicros) {
+            for (JobRun job : jobs) {
+                addCharge(
+                        job, billedMicros, fleet.getWorkerCount(), fleet.getSlotCount(), priceSum);
+            }
+            billedMicros = nowMicros;
+        }
+    }
+
+    /** Bills the time between the submission of a job and the commit of its record. */
+    public void billSubmission(JobRun job) {
+        addCharge(job, job.submittedMicros, fleet.getWorkerCount(), fleet.getSlotCount(), priceSum);
+    }
+
+    /** Bills the time since {@code sinceMicros} in which a worker ran without being registered. */
+    public void billUnregisteredTime(WorkerState worker, long sinceMicros) {
+        for (JobRun job : jobs) {
+            addCharge(
+                    job,
+                    Math.max(sinceMicros, job.inheritedBillingMicros),
+                    1,
+                    worker.slotCount,
+                    getPrice(worker.pool));
+        }
+    }
+
+    private void addCharge(
+            JobRun job, long sinceMicros, int workerCount, int slotCount, double price) {
+        double seconds = Math.max(0, outbox.getNowMicros() - sinceMicros) / 1e6 / jobs.size();
+        JobReport.Builder counters = job.counters;
+        counters.setBilledWorkerSeconds(counters.getBilledWorkerSeconds() + seconds * workerCount)
+                .setBilledSlotSeconds(counters.getBilledSlotSeconds() + seconds * slotCount)
+                .setPriceWeightedWorkerSeconds(
+                        counters.getPriceWeightedWorkerSeconds() + seconds * price);
+    }
+
+    public void proposeAccounting(JobRun job) {
+        JobReport.Builder summary = JobReports.createSummary(job, outbox.getNowMicros());
+        // The per-stage counts that no other record holds.
+        for (StageRun stage : job.stages) {
+            if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
+                    || stage.counters.storeWaitFraction > 0) {
+                summary.addStagesBuilder()
+                        .setStageIndex(stage.index)
+                        .setStoreWaitShare(stage.counters.storeWaitFraction)
+                        .setRebuiltTaskCount(stage.counters.rebuiltCount)
+                        .setRestoredTaskCount(stage.counters.restoredCount);
+            }
+        }
+        outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setAccounting(summary));
+        if (job.unproposedHistory.getDecisionsCount() + job.unproposedHistory.getTimelineCount()
+                > 0) {
+            outbox.proposeRecord(
+                    job.id, MetadataRecord.newBuilder().setHistory(job.unproposedHistory.build()));
+            job.unproposedHistory.clear();
+        }
+    }
+
+    public void sampleTimeline(JobRun job, double minIntervalSeconds) {
+        double elapsedSeconds = job.getElapsedSeconds(outbox.getNowMicros());
+        int sampleCount = job.history.getTimelineCount();
+        if (sampleCount > 0
+                && elapsedSeconds - job.history.getTimeline(sampleCount - 1).getTimeSeconds()
+                        < Math.max(minIntervalSeconds, elapsedSeconds * SAMPLE_INTERVAL_FRACTION)) {
+            return;
+        }
+        TimelineSample sample =
+                TimelineSample.newBuilder()
+                        .setTimeSeconds(elapsedSeconds)
+                        .setWorkerCount(fleet.getWorkerCount())
+                        .setRunningTaskCount(Math.min(job.load, fleet.getSlotCount()))
+                        .setMeanPrice(getMeanPrice())
+                        .setRevocationCount(job.counters.getRevocationCount())
+                        .setSavedCheckpointCount(job.savedCheckpointCount)
+                        .setUploadedBytes(job.counters.getUploadedBytes())
+                        .setRestoredBytes(job.counters.getRestoredBytes())
+                        .setCopiedBytes(job.counters.getCopiedBytes())
+                        .setReadSourceBytes(job.counters.getReadSourceBytes())
+                        .setForecastWallSeconds(job.counters.getForecast().getWallSeconds())
+                        .setForecastBillRatio(job.counters.getForecast().getBillRatio())
+                        .build();
+        job.history.addTimeline(sample);
+        job.unproposedHistory.addTimeline(sample);
+    }
+}

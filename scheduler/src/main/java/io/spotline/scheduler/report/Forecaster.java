@@ -1,0 +1,166 @@
+package io.spotline.scheduler.report;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.Forecast;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.FailureFreeTime;
+import io.spotline.scheduler.estimate.RemainingTime;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+
+/** Forecasts each job's end and bill, and warns when they exceed the job's limits. */
+public final class Forecaster {
+    private static final int MAX_REFERENCE_COUNT = 100;
+    private static final double MIN_INTERVAL_SECONDS = 0.5;
+    private static final double INTERVAL_FRACTION = 0.002;
+
+    /** A warning ends only below this fraction of its limit, so that it does not flap. */
+    private static final double WARNING_END_FRACTION = 0.97;
+
+    /** The last completed job with each list of stage names. */
+    private final LinkedHashMap<List<String>, JobReport> referencesByStageNames =
+            new LinkedHashMap<>();
+
+    private final AutoscalingConfig autoscaling;
+    private final Fleet fleet;
+    private final Accountant accountant;
+    private final Outbox outbox;
+    private final CopyCostEstimator copyCosts;
+
+    public Forecaster(
+            AutoscalingConfig autoscaling,
+            Fleet fleet,
+            Accountant accountant,
+            CopyCostEstimator copyCosts,
+            Outbox outbox) {
+        this.autoscaling = autoscaling;
+        this.fleet = fleet;
+        this.accountant = accountant;
+        this.copyCosts = copyCosts;
+        this.outbox = outbox;
+    }
+
+    public void addEndedJob(JobReport report) {
+        if (report.getState().equals(JobStates.COMPLETED)) {
+            referencesByStageNames.putLast(
+                    report.getStagesList().stream().map(StageReport::getName).toList(), report);
+            if (referencesByStageNames.size() > MAX_REFERENCE_COUNT) {
+                referencesByStageNames.pollFirstEntry();
+            }
+        }
+    }
+
+    public void updateForecastIfDue(JobRun job) {
+        double elapsedSeconds = job.getElapsedSeconds(outbox.getNowMicros());
+        if (elapsedSeconds >= job.nextForecastSeconds || job.isCommitDecided) {
+            job.nextForecastSeconds =
+                    elapsedSeconds
+                            + Math.max(MIN_INTERVAL_SECONDS, INTERVAL_FRACTION * elapsedSeconds);
+            updateForecast(job, elapsedSeconds);
+        }
+    }
+
+    private void updateForecast(JobRun job, double elapsedSeconds) {
+        JobReport reference =
+                referencesByStageNames.get(
+                        job.stages.stream().map(stage -> stage.plan.getName()).toList());
+        // Revoked workers are replaced, and an autoscaled fleet grows again after the input.
+        double workerCount = fleet.getWorkerCount();
+        double fullWorkerCount = Math.max(workerCount, FailureFreeTime.findPeakWorkerCount(job));
+        double slotsPerWorker = Math.max(1, fleet.getSlotCount() / Math.max(1, workerCount));
+        RemainingTime remaining;
+        if (reference != null) {
+            remaining = RemainingTime.scaleReference(job, reference, outbox.getNowMicros());
+        } else if (job.stages.stream().anyMatch(stage -> stage.results.count > 0)) {
+            int slotCount = (int) Math.max(1, fullWorkerCount * slotsPerWorker);
+            remaining = RemainingTime.extrapolateProgress(job, slotCount, outbox.getNowMicros());
+        } else if (isExceeded(
+                elapsedSeconds, job.submission.getOptions().getDeadlineSeconds(), "")) {
+            remaining = RemainingTime.ZERO;
+        } else {
+            return;
+        }
+        JobReport.Builder counters = job.counters;
+        double remainingWorkerSeconds =
+                accountant.getFleetFraction()
+                        * (remaining.inputSeconds()
+                                        * (autoscaling.isEnabled() ? workerCount : fullWorkerCount)
+                                + remaining.otherSeconds() * fullWorkerCount);
+        double bill =
+                counters.getPriceWeightedWorkerSeconds()
+                        + remainingWorkerSeconds * accountant.getMeanPrice();
+        double baselineBill =
+                (counters.getBilledWorkerSeconds() + remainingWorkerSeconds)
+                        * FailureFreeTime.estimateBilledFraction(
+                                job,
+                                copyCosts.estimateCost().secondsPerByte(),
+                                outbox.getNowMicros());
+        Forecast.Builder forecast =
+                Forecast.newBuilder()
+                        .setWallSeconds(elapsedSeconds + remaining.getSeconds())
+                        .setPriceWeightedWorkerSeconds(bill)
+                        .setBillRatio(baselineBill > 0 ? bill / baselineBill : 0)
+                        .setReferenceJobId(reference == null ? "" : reference.getJobId());
+        addWarnings(job, forecast, elapsedSeconds);
+        counters.setForecast(forecast);
+    }
+
+    private void addWarnings(JobRun job, Forecast.Builder forecast, double elapsedSeconds) {
+        JobOptions options = job.submission.getOptions();
+        Forecast previous = job.counters.getForecast();
+        double deadlineSeconds = options.getDeadlineSeconds();
+        if (isExceeded(elapsedSeconds, deadlineSeconds, "")) {
+            forecast.setDeadlineWarning(
+                    String.format(
+                            Locale.ROOT, "the deadline of %,.1f s has passed", deadlineSeconds));
+        } else if (isExceeded(
+                forecast.getWallSeconds(),
+                deadlineSeconds,
+                job.isCommitDecided ? "" : previous.getDeadlineWarning())) {
+            forecast.setDeadlineWarning(
+                    String.format(
+                            Locale.ROOT,
+                            "the deadline of %,.1f s is at risk: the %s forecast is %,.1f s",
+                            deadlineSeconds,
+                            forecast.getReferenceJobId().isEmpty() ? "extrapolated" : "current",
+                            forecast.getWallSeconds()));
+        }
+        if (isExceeded(
+                forecast.getBillRatio(),
+                options.getMaxBillRatio(),
+                job.isCommitDecided ? "" : previous.getBillWarning())) {
+            forecast.setBillWarning(
+                    String.format(
+                            Locale.ROOT,
+                            job.isCommitDecided
+                                    ? "the maximum bill ratio of %.3f is exceeded: the ratio is %.3f"
+                                    : "the maximum bill ratio of %.3f is at risk: the forecast is %.3f",
+                            options.getMaxBillRatio(),
+                            forecast.getBillRatio()));
+        }
+        logChange(job, "deadline", previous.getDeadlineWarning(), forecast.getDeadlineWarning());
+        logChange(job, "maximum bill ratio", previous.getBillWarning(), forecast.getBillWarning());
+    }
+
+    private static boolean isExceeded(double value, double limit, String activeWarning) {
+        return limit > 0 && value > limit * (activeWarning.isEmpty() ? 1 : WARNING_END_FRACTION);
+    }
+
+    private void logChange(JobRun job, String limitName, String previousWarning, String warning) {
+        if (previousWarning.isEmpty() != warning.isEmpty()) {
+            outbox.logMessage(
+                    job.id,
+                    warning.isEmpty()
+                            ? "the " + limitName + " is no longer at risk"
+                            : "warning: " + warning);
+        }
+    }
+}

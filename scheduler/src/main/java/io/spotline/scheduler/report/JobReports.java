@@ -1,0 +1,123 @@
+package io.spotline.scheduler.report;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.state.CheckpointState;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.Locale;
+
+/** Builds the reports that users see. */
+public final class JobReports {
+    private JobReports() {}
+
+    /** Returns the counters of {@code job}, without stages or history. */
+    static JobReport.Builder createSummary(JobRun job, long nowMicros) {
+        String state = job.stallReason.isEmpty() ? JobStates.RUNNING : JobStates.STALLED;
+        JobDefinition definition = job.submission.getDefinition();
+        return job.counters
+                .clone()
+                .setJobId(Identifiers.formatId(job.id))
+                .setName(definition.getName())
+                .setOutputUri(definition.getOutputUri())
+                .setDeadlineSeconds(job.submission.getOptions().getDeadlineSeconds())
+                .setMaxBillRatio(job.submission.getOptions().getMaxBillRatio())
+                .setPolicy(job.policy.getName())
+                .setSavedCheckpointCount(job.savedCheckpointCount)
+                .setSavedCheckpointBytes((double) job.savedCheckpointBytes)
+                .setState(job.isCommitDecided ? JobStates.COMMITTING : state)
+                .setStallReason(job.isCommitDecided ? "" : job.stallReason)
+                .setSubmittedEpochSeconds(job.submittedMicros / 1e6)
+                .setWallSeconds(job.getElapsedSeconds(nowMicros))
+                .setComputeSeconds(job.updateComputeSeconds(nowMicros));
+    }
+
+    public static JobReport.Builder createReport(JobRun job, long nowMicros) {
+        JobReport.Builder report = createSummary(job, nowMicros).mergeFrom(job.history.build());
+        job.stages.forEach(stage -> report.addStages(createStageReport(stage)));
+        return report;
+    }
+
+    private static StageReport createStageReport(StageRun stage) {
+        CheckpointState checkpointState =
+                switch (stage.checkpoint.state) {
+                    case PROPOSED -> CheckpointState.PENDING;
+                    case RELEASED ->
+                            stage.checkpoint.wasSaved
+                                    ? CheckpointState.RELEASED
+                                    : CheckpointState.NONE;
+                    case NONE, PENDING, SAVED -> stage.checkpoint.state;
+                };
+        StageReport.Builder report =
+                StageReport.newBuilder()
+                        .setStageIndex(stage.index)
+                        .setName(stage.plan.getName())
+                        .addAllOperatorNames(stage.plan.getOperatorNamesList())
+                        .setOutputKind(formatConstant(stage.plan.getOutputKind()))
+                        .setTaskCount(stage.partitions.size())
+                        .setFinishedTaskCount(stage.results.count)
+                        .setRunningTaskCount(stage.attempts.size())
+                        .setRebuiltTaskCount(stage.counters.rebuiltCount)
+                        .setRestoredTaskCount(stage.counters.restoredCount)
+                        .setStoreWaitShare(stage.counters.storeWaitFraction)
+                        .setRawBytes((double) stage.results.rawBytes)
+                        .setStoredBytes((double) stage.results.storedBytes)
+                        .setSpilledBytes((double) stage.results.spilledBytes)
+                        .setComputeSeconds(stage.results.computeMicros / 1e6)
+                        .setStartSeconds(stage.job.getElapsedSeconds(stage.progress.startMicros))
+                        .setEndSeconds(stage.job.getElapsedSeconds(stage.progress.endMicros))
+                        .setCopyCount(stage.copies.chosenCount)
+                        .setCheckpointState(formatConstant(checkpointState));
+        for (StageInput input : stage.plan.getInputsList()) {
+            report.addInputsBuilder()
+                    .setStageIndex(input.getStageIndex())
+                    .setKind(formatConstant(input.getKind()));
+        }
+        long recordCount = 0;
+        for (Partition partition : stage.partitions) {
+            recordCount += partition.recordCount;
+            if (partition.computeMicros / 1e6 > report.getMaxTaskSeconds()) {
+                report.setMaxTaskSeconds(partition.computeMicros / 1e6)
+                        .setSlowestPartitionIndex(partition.index);
+            }
+            if ((double) partition.rawBytes > report.getMaxPartitionBytes()) {
+                report.setMaxPartitionBytes((double) partition.rawBytes)
+                        .setLargestPartitionIndex(partition.index);
+            }
+        }
+        return report.setSourceBytes((double) stage.sourceBytes)
+                .setRecordCount((double) recordCount)
+                .build();
+    }
+
+    /** Returns the last word of the constant's name in lower case. */
+    private static String formatConstant(Enum<?> constant) {
+        return constant.name()
+                .substring(constant.name().lastIndexOf('_') + 1)
+                .toLowerCase(Locale.ROOT);
+    }
+
+    public static WorkerStatus createWorkerStatus(
+            WorkerState worker, String quarantineReason, long nowMicros) {
+        return WorkerStatus.newBuilder()
+                .setQuarantineReason(quarantineReason)
+                .setWorkerId(Identifiers.formatId(worker.id))
+                .setAddress(worker.peer.getHost() + ":" + worker.peer.getPort())
+                .setPool(worker.pool)
+                .setRelease(worker.release)
+                .setSlotCount(worker.slotCount)
+                .setRunningTaskCount(Math.min(worker.load, worker.slotCount))
+                .setStoredBytes((double) worker.storedBytes)
+                .setDiskBudgetBytes((double) worker.diskBudgetBytes)
+                .setDraining(worker.isDraining)
+                .setAgeSeconds((nowMicros - worker.startMicros) / 1e6)
+                .build();
+    }
+}

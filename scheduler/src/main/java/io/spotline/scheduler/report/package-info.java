@@ -1,0 +1,2 @@
+/** Billing, forecasts, stall reasons and the reports that users see. */
+package io.spotline.scheduler.report;

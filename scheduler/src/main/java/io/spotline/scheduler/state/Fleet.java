@@ -1,0 +1,149 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.message.Registration;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The registered workers, indexed by how much work they can take. */
+public final class Fleet {
+    private static final long MIN_BACKOFF_MICROS = 50_000;
+    private static final long MAX_BACKOFF_MICROS = 10_000_000;
+
+    private final Map<Long, WorkerState> workersById = new LinkedHashMap<>();
+    private final Set<WorkerState> backoffWorkers = new LinkedHashSet<>();
+    private final Set<WorkerState> drainingWorkers = new LinkedHashSet<>();
+
+    /** The workers that accept data. Ties prefer older workers, whose code is already compiled. */
+    private final NavigableSet<WorkerState> workersByLoad = new TreeSet<>(Fleet::compareLoad);
+
+    private int slotCount;
+    private int registrationCount;
+
+    private static int compareLoad(WorkerState left, WorkerState right) {
+        int order = Integer.compare(left.load * right.slotCount, right.load * left.slotCount);
+        return order != 0 ? order : Integer.compare(left.sequenceNumber, right.sequenceNumber);
+    }
+
+    public WorkerState addWorker(Registration registration, long nowMicros) {
+        WorkerState worker = new WorkerState(registration, registrationCount++, nowMicros);
+        workersById.put(worker.id, worker);
+        slotCount += worker.slotCount;
+        return worker;
+    }
+
+    public void markRecorded(WorkerState worker) {
+        worker.isRecorded = true;
+        indexWorker(worker);
+    }
+
+    public void removeWorker(WorkerState worker) {
+        worker.isRegistered = false;
+        workersById.remove(worker.id);
+        workersByLoad.remove(worker);
+        backoffWorkers.remove(worker);
+        drainingWorkers.remove(worker);
+        slotCount -= worker.slotCount;
+    }
+
+    public @Nullable WorkerState findWorker(long workerId) {
+        return workersById.get(workerId);
+    }
+
+    public Collection<WorkerState> getWorkers() {
+        return workersById.values();
+    }
+
+    /** Returns the workers that accept data, least loaded first. */
+    public NavigableSet<WorkerState> getWorkersByLoad() {
+        return workersByLoad;
+    }
+
+    public Collection<WorkerState> getDrainingWorkers() {
+        return drainingWorkers;
+    }
+
+    public int getWorkerCount() {
+        return workersById.size();
+    }
+
+    public int getSlotCount() {
+        return slotCount;
+    }
+
+    public void addLoad(WorkerState worker, int loadChange) {
+        workersByLoad.remove(worker);
+        worker.load += loadChange;
+        indexWorker(worker);
+    }
+
+    /** Drains {@code worker} after a notice, which replaces its retirement. */
+    public void markDraining(WorkerState worker, long revocationMicros) {
+        worker.isRetiring = false;
+        worker.isDraining = true;
+        worker.revocationMicros = revocationMicros;
+        drainingWorkers.add(worker);
+        indexWorker(worker);
+    }
+
+    /** Drains {@code worker} because the jobs cannot use it. */
+    public void markRetiring(WorkerState worker, long nowMicros) {
+        markDraining(worker, nowMicros);
+        worker.isRetiring = true;
+    }
+
+    public void withdrawRetirement(WorkerState worker) {
+        worker.isRetiring = false;
+        worker.isDraining = false;
+        drainingWorkers.remove(worker);
+        indexWorker(worker);
+    }
+
+    public void setQuarantined(WorkerState worker, boolean isQuarantined) {
+        worker.isQuarantined = isQuarantined;
+        indexWorker(worker);
+    }
+
+    public void recordPreemption(WorkerState worker) {
+        worker.failureCount++;
+    }
+
+    public void clearFailures(WorkerState worker) {
+        worker.failureCount = 0;
+    }
+
+    /** Withholds work from a worker whose disk or network failed, for longer after each failure. */
+    public void startBackoff(WorkerState worker, long nowMicros) {
+        if (worker.backoffEndMicros == 0) {
+            long backoffMicros = MIN_BACKOFF_MICROS << Math.min(worker.failureCount++, 10);
+            worker.backoffEndMicros = nowMicros + Math.min(backoffMicros, MAX_BACKOFF_MICROS);
+            backoffWorkers.add(worker);
+            indexWorker(worker);
+        }
+    }
+
+    public void endExpiredBackoffs(long nowMicros) {
+        for (Iterator<WorkerState> workers = backoffWorkers.iterator(); workers.hasNext(); ) {
+            WorkerState worker = workers.next();
+            if (worker.backoffEndMicros <= nowMicros) {
+                worker.backoffEndMicros = 0;
+                workers.remove();
+                indexWorker(worker);
+            }
+        }
+    }
+
+    private void indexWorker(WorkerState worker) {
+        if (worker.acceptsData()) {
+            workersByLoad.add(worker);
+        } else {
+            workersByLoad.remove(worker);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.StageLayouts;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** The input {@link Edge}s of one stage: what each task reads, demands and waits for. */
+public final class InputEdges {
+    private final StageRun stage;
+    private final List<Edge> edges = new ArrayList<>();
+    private final List<Edge> narrowEdges = new ArrayList<>();
+    private final List<Edge> wideEdges = new ArrayList<>();
+
+    /** Empty until the stage is resolved. */
+    private List<StageLayouts.InputShape> shapes = List.of();
+
+    /** The number of tasks for which {@link Task#demandsInputs} holds. */
+    private int demandingTaskCount;
+
+    InputEdges(StageRun stage) {
+        this.stage = stage;
+    }
+
+    Edge addEdge(StageRun producer, InputKind kind) {
+        Edge edge = new Edge(producer, stage, edges.size(), kind);
+        edges.add(edge);
+        (edge.isNarrow ? narrowEdges : wideEdges).add(edge);
+        return edge;
+    }
+
+    /** Describes the producers' results so far, from which the stage's layout follows. */
+    public List<StageLayouts.InputShape> createShapes() {
+        return edges.stream()
+                .map(edge -> edge.producer)
+                .map(
+                        producer ->
+                                new StageLayouts.InputShape(
+                                        producer.layout,
+                                        producer.results.rawBytes,
+                                        producer.results.listHeavyBuckets()))
+                .toList();
+    }
+
+    void fixShapes() {
+        shapes = createShapes();
+    }
+
+    /** Returns what {@code task} reads over each edge. */
+    public List<InputRange> computeRanges(Task task) {
+        return StageLayouts.computeInputRanges(stage.plan, shapes, stage.layout, task.index);
+    }
+
+    public boolean hasNarrowEdge() {
+        return !narrowEdges.isEmpty();
+    }
+
+    /** Returns the partitions that {@code task} reads over narrow edges. */
+    public List<Partition> findNarrowPartitions(Task task) {
+        if (narrowEdges.isEmpty()) {
+            return List.of();
+        }
+        List<Partition> partitions = new ArrayList<>(1);
+        List<InputRange> ranges = computeRanges(task);
+        for (Edge edge : narrowEdges) {
+            partitions.addAll(edge.selectPartitions(ranges));
+        }
+        return partitions;
+    }
+
+    /** Returns the stored bytes that all tasks together read over narrow edges. */
+    public double estimateNarrowBytes() {
+        return narrowEdges.stream()
+                .mapToDouble(edge -> edge.producer.results.estimateStoredBytes())
+                .sum();
+    }
+
+    /** Returns whether a wide edge lacks a partition. */
+    public boolean blocksAllTasks() {
+        for (Edge edge : wideEdges) {
+            if (edge.blocksAllTasks()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a partition that {@code task} waits for is not available. */
+    public boolean blocksTask(Task task) {
+        for (Partition partition : findNarrowPartitions(task)) {
+            if (!partition.isAvailable()) {
+                return true;
+            }
+        }
+        return blocksAllTasks();
+    }
+
+    boolean hasDemandingTask() {
+        return demandingTaskCount > 0;
+    }
+
+    /**
+     * Starts or ends the demand of {@code task}, and adds the inputs whose need may have changed to
+     * {@code changedPartitions}.
+     */
+    public void updateDemand(Task task, boolean demandsInputs, Queue<Partition> changedPartitions) {
+        if (demandsInputs == task.demandsInputs) {
+            return;
+        }
+        task.demandsInputs = demandsInputs;
+        int demandChange = demandsInputs ? 1 : -1;
+        for (Partition partition : findNarrowPartitions(task)) {
+            partition.addDemand(demandChange, changedPartitions);
+        }
+        demandingTaskCount += demandChange;
+        if (demandingTaskCount == Math.max(demandChange, 0)) {
+            wideEdges.forEach(edge -> edge.addWideDemand(demandChange, changedPartitions));
+        }
+    }
+
+    /** Ends the demand for every input partition that the stage has until it is resolved. */
+    public void endUnresolvedDemand(Queue<Partition> changedPartitions) {
+        edges.forEach(edge -> edge.addWideDemand(-1, changedPartitions));
+    }
+}

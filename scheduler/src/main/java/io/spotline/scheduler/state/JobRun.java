@@ -1,0 +1,202 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PolicyDecision;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.scheduler.PolicyKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one job, from its submission to its end. */
+public final class JobRun {
+    /** Rebuilds first, then the stages that are farthest from a sink. */
+    private static final Comparator<StageRun> URGENCY =
+            Comparator.<StageRun, Boolean>comparing(stage -> !stage.isCompleted())
+                    .thenComparingInt(stage -> -stage.depth)
+                    .thenComparingInt(stage -> stage.index);
+
+    public static final Comparator<StageRun> STAGE_ORDER =
+            Comparator.comparingInt(stage -> stage.index);
+
+    public final long id;
+    public final JobSubmitted submission;
+    public final PolicyKind policy;
+    public final long submittedMicros;
+    private final JobStart jobStart;
+    public final List<StageRun> stages = new ArrayList<>();
+
+    /** Stages that may have runnable tasks. Remove a stage before changing {@code isCompleted}. */
+    public final NavigableSet<StageRun> runnableStages = new TreeSet<>(URGENCY);
+
+    public final NavigableSet<StageRun> restorableStages = new TreeSet<>(STAGE_ORDER);
+    public final NavigableSet<StageRun> runningStages = new TreeSet<>(STAGE_ORDER);
+
+    /** Resolved stages, other than sinks, that a first run or a rebuild could read. */
+    public final NavigableSet<StageRun> retainedStages = new TreeSet<>(STAGE_ORDER);
+
+    /** The retained stages that first runs of tasks still have to read. */
+    public final NavigableSet<StageRun> frontierStages = new TreeSet<>(STAGE_ORDER);
+
+    /** Stages that are no longer retained and may still have partitions or checkpoint objects. */
+    public final NavigableSet<StageRun> obsoleteStages = new TreeSet<>(STAGE_ORDER);
+
+    /** Stages for which a {@code stage_resolved} or {@code stage_completed} record may be due. */
+    public final NavigableSet<StageRun> advancedStages = new TreeSet<>(STAGE_ORDER);
+
+    /** Counters that are replicated as {@code accounting}. */
+    public final JobReport.Builder counters = JobReport.newBuilder();
+
+    /** Decisions and timeline samples: all of them, and those that are not yet proposed. */
+    public final JobReport.Builder history = JobReport.newBuilder();
+
+    public final JobReport.Builder unproposedHistory = JobReport.newBuilder();
+
+    /** The time up to which earlier leaders have billed this job. */
+    public long inheritedBillingMicros;
+
+    /** A worker that has loaded the job's jar. */
+    public @Nullable WorkerState jarHolder;
+
+    /** The times at which stages completed, in order. */
+    public final List<Long> completionMicros = new ArrayList<>();
+
+    /** The workers on which tasks of this job have failed. */
+    public final Map<WorkerState, WorkerStanding> standings = new LinkedHashMap<>();
+
+    /** The highest compute time that this or an earlier leader has reported. */
+    private double reportedComputeSeconds;
+
+    public int maxDepth;
+    public int savedCheckpointCount;
+    public long savedCheckpointBytes;
+    public int repairCount;
+    public long usefulMicros;
+    public double nextForecastSeconds;
+
+    /** The number of attempts that are not blocked. */
+    public int load;
+
+    /** Whether the commit or a failure has been proposed; no more work is started. */
+    public boolean isEnding;
+
+    public boolean isCommitDecided;
+
+    public String stallReason = "";
+
+    public JobRun(long id, JobSubmitted submission, long submittedMicros) {
+        this.id = id;
+        this.submission = submission;
+        this.policy = PolicyKind.parseName(submission.getOptions().getPolicy());
+        this.submittedMicros = submittedMicros;
+        this.inheritedBillingMicros = submittedMicros;
+        StageGraph.Builder graph = submission.getGraph().toBuilder();
+        graph.getStagesBuilderList().stream()
+                .filter(Stage.Builder::hasSource)
+                .forEach(stage -> stage.getSourceBuilder().clearTasks());
+        this.jobStart =
+                JobStart.newBuilder()
+                        .setDefinition(submission.getDefinition())
+                        .setGraph(graph)
+                        .build();
+        for (Stage plan : submission.getGraph().getStagesList()) {
+            StageRun stage = new StageRun(this, stages.size(), plan);
+            for (StageInput edge : plan.getInputsList()) {
+                stage.connectInput(stages.get(edge.getStageIndex()), edge.getKind());
+            }
+            stages.add(stage);
+            if (stage.inputs.isEmpty()) {
+                advancedStages.add(stage);
+            }
+        }
+        for (StageRun stage : stages.reversed()) {
+            for (StageRun input : stage.inputs) {
+                input.depth = Math.max(input.depth, stage.depth + 1);
+                maxDepth = Math.max(maxDepth, input.depth);
+            }
+        }
+    }
+
+    public @Nullable StageRun findStage(int stageIndex) {
+        return stageIndex >= 0 && stageIndex < stages.size() ? stages.get(stageIndex) : null;
+    }
+
+    /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
+    public @Nullable Partition findPartition(PartitionKey key) {
+        StageRun stage = findStage(key.getStageIndex());
+        List<Partition> partitions = stage == null ? List.of() : stage.partitions;
+        int index = key.getPartitionIndex();
+        return index >= 0 && index < partitions.size() ? partitions.get(index) : null;
+    }
+
+    public double getElapsedSeconds(long nowMicros) {
+        return Math.max(0, nowMicros - submittedMicros) / 1e6;
+    }
+
+    /**
+     * Continues from the {@code accounting} record that an earlier leader made at {@code
+     * timeMicros}.
+     */
+    public void inheritAccounting(JobReport record, long timeMicros) {
+        counters.clear().mergeFrom(record).clearStages();
+        inheritedBillingMicros = timeMicros;
+        reportedComputeSeconds = record.getComputeSeconds();
+        for (StageReport report : record.getStagesList()) {
+            stages.get(report.getStageIndex()).counters.inheritReport(report);
+        }
+    }
+
+    public void addRecomputedMicros(long micros) {
+        counters.setRecomputedSeconds(counters.getRecomputedSeconds() + micros / 1e6);
+    }
+
+    /** Returns the slot time of all attempts, the running ones included. It never decreases. */
+    public double updateComputeSeconds(long nowMicros) {
+        reportedComputeSeconds =
+                Math.max(reportedComputeSeconds, sumKnownComputeSeconds(nowMicros));
+        return reportedComputeSeconds;
+    }
+
+    /** Counts as recomputed what an earlier leader has reported, but no worker holds any more. */
+    public void recordLostCompute(long nowMicros) {
+        addRecomputedMicros(
+                (long)
+                        (1e6
+                                * Math.max(
+                                        0,
+                                        reportedComputeSeconds
+                                                - sumKnownComputeSeconds(nowMicros))));
+    }
+
+    private double sumKnownComputeSeconds(long nowMicros) {
+        long micros = usefulMicros;
+        for (StageRun stage : runningStages) {
+            for (Attempt attempt : stage.attempts) {
+                micros += attempt.hasStarted ? nowMicros - attempt.progressMicros : 0;
+            }
+        }
+        return micros / 1e6 + counters.getRecomputedSeconds();
+    }
+
+    public void addDecision(PolicyDecision decision) {
+        history.addDecisions(decision);
+        unproposedHistory.addDecisions(decision);
+    }
+
+    public JobStart createJobStart() {
+        return jarHolder == null || !jarHolder.isRegistered
+                ? jobStart
+                : jobStart.toBuilder().addJarHolders(jarHolder.peer).build();
+    }
+}

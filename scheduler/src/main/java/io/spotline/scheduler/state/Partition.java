@@ -1,0 +1,92 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.message.PartitionKey;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The stored output of one {@link Task}, and where it is. */
+public final class Partition {
+    public final StageRun stage;
+    public final int index;
+
+    public final Task task;
+
+    /** Whether an attempt has succeeded, which fixes the digest and the sizes. */
+    public boolean hasResult;
+
+    public long digest;
+    public long recordCount;
+    public long rawBytes;
+    public long storedBytes;
+    public long computeMicros;
+
+    /** The sink's part file or the checkpoint object; 0 if there is none or it is corrupt. */
+    public long objectId;
+
+    public boolean isUploading;
+    public boolean isRestoring;
+
+    // Immutable lists that are replaced on change: most are empty or short, and there are millions.
+    public List<WorkerState> holders = List.of();
+    public List<WorkerState> plannedHolders = List.of();
+
+    /** The holders that readers have been told about. */
+    public @Nullable WorkerState primaryHolder;
+
+    public @Nullable WorkerState alternateHolder;
+
+    /** The number of tasks and uploads that wait for this partition in particular. */
+    public int demandCount;
+
+    Partition(StageRun stage, int index) {
+        this.stage = stage;
+        this.index = index;
+        task = new Task(this);
+    }
+
+    public PartitionKey createKey() {
+        return PartitionKey.newBuilder()
+                .setJobId(stage.job.id)
+                .setStageIndex(stage.index)
+                .setPartitionIndex(index)
+                .build();
+    }
+
+    public boolean isAvailable() {
+        return stage.isSink() ? objectId != 0 : !holders.isEmpty();
+    }
+
+    public boolean isRequired() {
+        return !hasResult || demandCount > 0 || stage.lineage.wideDemandCount > 0;
+    }
+
+    public boolean isRestorable() {
+        return stage.checkpoint.state == CheckpointState.SAVED && objectId != 0;
+    }
+
+    /** Returns the number of holders that have no revocation notice. */
+    public int countSafeHolders() {
+        int safeCount = 0;
+        for (int holderIndex = 0; holderIndex < holders.size(); holderIndex++) {
+            safeCount += holders.get(holderIndex).isDraining ? 0 : 1;
+        }
+        return safeCount;
+    }
+
+    /** Records {@code objectId} as the part file or the checkpoint object; 0 is none. */
+    public void recordObject(long objectId) {
+        this.objectId = objectId;
+    }
+
+    /** Forgets a checkpoint object that is corrupt or absent. */
+    public void discardObject() {
+        objectId = 0;
+    }
+
+    /** Changes {@link #demandCount}, and adds this partition to {@code changedPartitions}. */
+    public void addDemand(int demandChange, Queue<Partition> changedPartitions) {
+        demandCount += demandChange;
+        changedPartitions.add(this);
+    }
+}

@@ -1,0 +1,11 @@
+package io.spotline.scheduler.state;
+
+/** The checkpoint of one stage. Its objects are in {@link Partition#objectId}. */
+public final class StageCheckpoint {
+    public CheckpointState state = CheckpointState.NONE;
+
+    /** Stays set after the release. */
+    public boolean wasSaved;
+
+    public long uploadedBytes;
+}

@@ -1,0 +1,15 @@
+package io.spotline.scheduler.state;
+
+/** The records of one stage that have been proposed and committed. */
+public final class StageProgress {
+    public boolean isResolutionProposed;
+    public boolean isCompletionProposed;
+    public boolean isCompleted;
+
+    // The times of the stage_resolved and stage_completed records.
+    public long startMicros;
+    public long endMicros;
+
+    /** The number of output edges whose consumer is complete. */
+    public int completedConsumerCount;
+}

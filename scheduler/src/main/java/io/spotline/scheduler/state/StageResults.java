@@ -1,0 +1,83 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.message.HeavyBucket;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageCompleted;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Sums over the partitions of one stage that have a result. */
+public final class StageResults {
+    private final StageRun stage;
+    private final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
+
+    public int count;
+    public long rawBytes;
+    public long storedBytes;
+    public long computeMicros;
+    public long maxTaskMicros;
+    public long spilledBytes;
+
+    StageResults(StageRun stage) {
+        this.stage = stage;
+    }
+
+    /** Fixes the digest and the sizes of {@code partition}, which has no result yet. */
+    public void recordResult(Partition partition, PartitionInfo info) {
+        partition.hasResult = true;
+        partition.digest = info.getDigest();
+        partition.recordCount = info.getRecordCount();
+        partition.rawBytes = info.getRawBytes();
+        partition.storedBytes = info.getStoredBytes();
+        partition.computeMicros = info.getComputeMicros();
+        rawBytes += info.getRawBytes();
+        storedBytes += info.getStoredBytes();
+        computeMicros += info.getComputeMicros();
+        maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
+        spilledBytes += info.getSpilledBytes();
+        addHeavyBuckets(info.getHeavyBucketsList());
+        stage.job.usefulMicros += info.getComputeMicros();
+        if (++count == stage.partitions.size()) {
+            stage.job.advancedStages.add(stage);
+        }
+    }
+
+    /** Takes over the sums that {@code record} holds only for the whole stage. */
+    public void adoptTotals(StageCompleted record) {
+        spilledBytes = record.getSpilledBytes();
+        heavyBytesByBucket.clear();
+        addHeavyBuckets(record.getHeavyBucketsList());
+    }
+
+    /** Returns the fraction of the tasks that have a result. */
+    public double getFinishedFraction() {
+        return count == 0 ? 0 : (double) count / stage.partitions.size();
+    }
+
+    public double getMeanTaskMicros() {
+        return count == 0 ? 0 : (double) computeMicros / count;
+    }
+
+    /** Returns the stage's size, extrapolated from the partitions that have a result. */
+    public double estimateStoredBytes() {
+        return count == 0 ? 0 : (double) storedBytes / count * stage.partitions.size();
+    }
+
+    public List<HeavyBucket> listHeavyBuckets() {
+        return heavyBytesByBucket.entrySet().stream()
+                .map(
+                        entry ->
+                                HeavyBucket.newBuilder()
+                                        .setBucketIndex(entry.getKey())
+                                        .setRawBytes(entry.getValue())
+                                        .build())
+                .toList();
+    }
+
+    private void addHeavyBuckets(List<HeavyBucket> buckets) {
+        for (HeavyBucket bucket : buckets) {
+            heavyBytesByBucket.merge(bucket.getBucketIndex(), bucket.getRawBytes(), Long::sum);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The state of one stage of a running job. */
+public final class StageRun {
+    public final JobRun job;
+    public final int index;
+    public final Stage plan;
+
+    /** The size of the input that a source stage reads from the object store. */
+    public final long sourceBytes;
+
+    public final InputEdges inputEdges = new InputEdges(this);
+
+    /** In the order of their consumers. */
+    public final List<Edge> outputEdges = new ArrayList<>();
+
+    /** The producer of each input edge, in the order of {@code plan.getInputsList()}. */
+    public final List<StageRun> inputs = new ArrayList<>();
+
+    /** The consumer of each of {@link #outputEdges}. */
+    public final List<StageRun> consumers = new ArrayList<>();
+
+    /** The number of stages on the longest path to a sink. */
+    public int depth;
+
+    // Empty until the stage is resolved.
+    public StageLayout layout = StageLayout.getDefaultInstance();
+    public List<Partition> partitions = List.of();
+    public List<Task> tasksByRank = List.of();
+
+    public final StageProgress progress = new StageProgress();
+    public final StageResults results = new StageResults(this);
+    public final StageCounters counters = new StageCounters();
+    public final StageLineage lineage = new StageLineage();
+    public final StageCheckpoint checkpoint = new StageCheckpoint();
+    public final StageCopies copies = new StageCopies();
+    public final StageRisk risk = new StageRisk();
+
+    public final Set<Attempt> attempts = new LinkedHashSet<>();
+    public final LocalityDelay localityDelay = new LocalityDelay(this);
+
+    StageRun(JobRun job, int index, Stage plan) {
+        this.job = job;
+        this.index = index;
+        this.plan = plan;
+        sourceBytes =
+                plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
+    }
+
+    /** Adds the edge for the next element of {@code plan.getInputsList()}. */
+    void connectInput(StageRun producer, InputKind kind) {
+        producer.outputEdges.add(inputEdges.addEdge(producer, kind));
+        producer.consumers.add(this);
+        inputs.add(producer);
+    }
+
+    /** Creates the tasks and partitions of {@code layout}. All inputs must be complete. */
+    public void resolveLayout(StageLayout layout) {
+        this.layout = layout;
+        inputEdges.fixShapes();
+        partitions =
+                IntStream.range(0, layout.getTaskCount())
+                        .mapToObj(partitionIndex -> new Partition(this, partitionIndex))
+                        .toList();
+        Stream<Task> tasks = partitions.stream().map(partition -> partition.task);
+        if (plan.hasSource()) {
+            // The largest tasks run first, which shortens the stage's tail.
+            tasks =
+                    tasks.sorted(
+                            Comparator.comparingLong(
+                                    task ->
+                                            -plan.getSource()
+                                                    .getTasks(task.index)
+                                                    .getEstimatedBytes()));
+        }
+        tasksByRank = tasks.toList();
+        for (int rank = 0; rank < tasksByRank.size(); rank++) {
+            tasksByRank.get(rank).rank = rank;
+        }
+    }
+
+    public static long sumSplitBytes(SourceTask task) {
+        return task.getSplitsList().stream()
+                .mapToLong(split -> split.getEndOffset() - split.getStartOffset())
+                .sum();
+    }
+
+    public boolean isResolved() {
+        return !partitions.isEmpty();
+    }
+
+    public boolean isSink() {
+        return plan.getOutputKind() == OutputKind.OUTPUT_KIND_SINK;
+    }
+
+    /** Returns whether the stage's tasks read or write the object store. */
+    public boolean usesStore() {
+        return isSink() || !plan.getSource().getGlob().isEmpty();
+    }
+
+    public boolean isCompleted() {
+        return progress.isCompleted;
+    }
+
+    /** Returns whether first runs of tasks still have to read this stage. */
+    public boolean isFrontier() {
+        return progress.completedConsumerCount < consumers.size();
+    }
+
+    /** Returns whether a first run or a rebuild could still read this stage. */
+    public boolean isRetained() {
+        return lineage.releasedConsumerCount < consumers.size();
+    }
+
+    /** Returns whether a task of a consumer is running or waits to be leased. */
+    public boolean hasActiveReader() {
+        for (StageRun consumer : consumers) {
+            if (consumer.inputEdges.hasDemandingTask() || !consumer.attempts.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return "stage " + index + " (" + plan.getName() + ")";
+    }
+}

@@ -1,0 +1,24 @@
+package io.spotline.scheduler.state;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/** The failures of one job's tasks on one worker. They have no effect on other jobs. */
+public final class WorkerStanding {
+    /** The stages in which the worker's latest attempt failed. */
+    public final Set<StageRun> failedStages = new HashSet<>();
+
+    /** Failures since the last success. */
+    public int failureCount;
+
+    /** Tasks of {@link #failedStages} that failed here and then succeeded on another worker. */
+    public int refutedCount;
+
+    public int quarantineCount;
+
+    /** The worker gets no task of the job before this time. */
+    public long backoffEndMicros;
+
+    public String lastMessage = "";
+    public String quarantineReason = "";
+}

@@ -1,0 +1,123 @@
+package io.spotline.scheduler.state;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Release;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** One registration of a worker. A worker that registers again gets a new instance. */
+public final class WorkerState {
+    /** Repeated failures can mean that one large output does not fit on the disk. */
+    private static final int FAILING_THRESHOLD = 2;
+
+    public final long id;
+    public final Peer peer;
+    public final String pool;
+    public final Release release;
+    public final int slotCount;
+    public final long diskBudgetBytes;
+    public final long startMicros;
+
+    /** CPU time of both ends together, or 0. */
+    public final double declaredCopyCpuSecondsPerByte;
+
+    /** Increases with each registration; breaks ties deterministically. */
+    public final int sequenceNumber;
+
+    public final Map<Long, Attempt> attemptsById = new LinkedHashMap<>();
+    public final HeldPartitions partitions = new HeldPartitions(this);
+
+    public boolean isRegistered = true;
+
+    /** Whether a committed record lists the worker, so that the next leader would wait for it. */
+    public boolean isRecorded;
+
+    public boolean isDraining;
+
+    /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
+    public boolean isRetiring;
+
+    public boolean hasFinishedTask;
+    public boolean isReleased;
+    public boolean isQuarantined;
+    public boolean reachesStore = true;
+    public long revocationMicros;
+
+    /** The number of attempts that are not blocked. */
+    public int load;
+
+    public long storedBytes;
+
+    /** The fraction of the disk that was in use after the last search for partitions to evict. */
+    public double scannedDiskFraction;
+
+    public final CopyEndpoint copies = new CopyEndpoint();
+
+    /**
+     * Preemptions and failed restores since the last success, and the time until which no work is
+     * assigned.
+     */
+    public int failureCount;
+
+    public long backoffEndMicros;
+
+    /** What the worker held when its quarantine began. */
+    public final Set<Partition> quarantinedPartitions = new LinkedHashSet<>();
+
+    public int quarantineCount;
+
+    WorkerState(Registration registration, int sequenceNumber, long nowMicros) {
+        this.id = registration.getPeer().getWorkerId();
+        this.peer = registration.getPeer();
+        this.pool = registration.getPool();
+        this.release = registration.getRelease();
+        this.slotCount = Math.max(1, registration.getSlotCount());
+        this.diskBudgetBytes =
+                registration.getDiskBudgetBytes() > 0
+                        ? registration.getDiskBudgetBytes()
+                        : Long.MAX_VALUE;
+        this.declaredCopyCpuSecondsPerByte = registration.getCopyCpuSecondsPerByte();
+        this.startMicros = nowMicros - registration.getUptimeMicros();
+        this.sequenceNumber = sequenceNumber;
+    }
+
+    /** Returns whether the worker is a sensible destination for data. */
+    public boolean acceptsData() {
+        return isRegistered && isRecorded && !isDraining && !isQuarantined && backoffEndMicros == 0;
+    }
+
+    public boolean isFailing() {
+        return failureCount >= FAILING_THRESHOLD;
+    }
+
+    /** Call after the worker has become a holder of {@code partition}. */
+    public void addPartition(Partition partition) {
+        storedBytes += partition.storedBytes;
+        partitions.addPartition(partition);
+    }
+
+    /** Call after the worker has ceased to hold {@code partition}. */
+    public void removePartition(Partition partition) {
+        storedBytes -= partition.storedBytes;
+        partitions.recordRemoval();
+    }
+
+    public void removeJob(JobRun job) {
+        partitions.removeJob(job);
+        quarantinedPartitions.removeIf(partition -> partition.stage.job == job);
+        storedBytes = partitions.stream().mapToLong(partition -> partition.storedBytes).sum();
+    }
+
+    public double getDiskFraction() {
+        return (double) storedBytes / diskBudgetBytes;
+    }
+
+    @Override
+    public String toString() {
+        return "worker " + Identifiers.formatId(id) + " in pool " + pool;
+    }
+}

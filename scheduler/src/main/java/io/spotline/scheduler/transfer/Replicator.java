@@ -1,0 +1,197 @@
+package io.spotline.scheduler.transfer;
+
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.scheduler.state.CopyEndpoint;
+import io.spotline.scheduler.state.CopyEndpoint.ActiveCopy;
+import io.spotline.scheduler.state.CopyEndpoint.PlannedCopy;
+import io.spotline.scheduler.state.ImmutableLists;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Brings each partition up to its stage's copy count. First copies, repair and drain are the same
+ * step, because a holder with a notice does not count. Each destination pulls a few copies at a
+ * time, those at greatest risk first.
+ */
+public final class Replicator {
+    private static final int MAX_RETRY_COUNT = 2000;
+    private static final int MIN_ACTIVE_COPIES = 2;
+    private static final int MAX_ACTIVE_COPIES = 16;
+    private static final long MAX_ACTIVE_BYTES = 64L << 20;
+
+    /** A copy of data that only a rebuild would read ranks like a frontier copy this much later. */
+    private static final int BACKING_RANK_OFFSET = 3;
+
+    private final Deque<Partition> changedPartitions = new ArrayDeque<>();
+
+    /** Partitions for which no destination was found or a copy failed, until the next retry. */
+    private final Set<Partition> deferredPartitions = new LinkedHashSet<>();
+
+    private final CopyPlacement placement;
+    private final CopyBatcher batcher;
+    private final Outbox outbox;
+    private long sequenceNumber;
+
+    public Replicator(CopyPlacement placement, CopyBatcher batcher, Outbox outbox) {
+        this.placement = placement;
+        this.batcher = batcher;
+        this.outbox = outbox;
+    }
+
+    public void markChanged(Partition partition) {
+        if (partition.holders.size() < partition.stage.copies.targetCount
+                || partition.countSafeHolders() < partition.stage.copies.targetCount) {
+            changedPartitions.add(partition);
+        }
+    }
+
+    public void setCopyCount(StageRun stage, int copyCount) {
+        if (stage.copies.changeTarget(copyCount)) {
+            stage.partitions.stream().filter(Partition::isAvailable).forEach(this::markChanged);
+        }
+    }
+
+    public void retryDeferredCopies() {
+        Iterator<Partition> partitions = deferredPartitions.iterator();
+        for (int count = 0; count < MAX_RETRY_COUNT && partitions.hasNext(); count++) {
+            changedPartitions.add(partitions.next());
+            partitions.remove();
+        }
+    }
+
+    /** Moves the copies that were planned for {@code worker} to other destinations. */
+    public void withdrawDestination(WorkerState worker) {
+        worker.copies.queue.forEach(copy -> dropPlan(copy.partition(), worker));
+        worker.copies.queue.clear();
+        abandonCopies(worker, _ -> true);
+    }
+
+    /** Replans the copies that are being read from a worker that is gone, without their timeout. */
+    public void withdrawSource(WorkerState worker) {
+        for (Partition partition : worker.partitions) {
+            for (WorkerState destination : partition.plannedHolders) {
+                abandonCopies(destination, copy -> copy.source() == worker);
+            }
+        }
+    }
+
+    /** Ends a copy. Unless {@code replansAtOnce}, its partition waits for the next retry. */
+    public void finishCopy(WorkerState destination, long transferId, boolean replansAtOnce) {
+        CopyEndpoint endpoint = destination.copies;
+        ActiveCopy copy = endpoint.incomingById.remove(transferId);
+        if (copy != null) {
+            Partition partition = copy.partition();
+            endpoint.incomingBytes -= partition.storedBytes;
+            batcher.addDestination(destination);
+            copy.source().copies.outgoingCount--;
+            partition.plannedHolders =
+                    ImmutableLists.removeElement(partition.plannedHolders, destination);
+            (replansAtOnce ? changedPartitions : deferredPartitions).add(partition);
+        }
+    }
+
+    public void startCopies() {
+        for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
+            planCopies(partition);
+        }
+        for (WorkerState destination : batcher.takeDueDestinations()) {
+            CopyEndpoint endpoint = destination.copies;
+            while (!endpoint.queue.isEmpty() && hasCapacity(endpoint)) {
+                startCopy(endpoint.queue.remove().partition(), destination, endpoint);
+            }
+        }
+    }
+
+    private void planCopies(Partition partition) {
+        StageRun stage = partition.stage;
+        if (stage.job.isEnding || partition.holders.isEmpty()) {
+            return;
+        }
+        int safeCount = partition.countSafeHolders();
+        int rank =
+                safeCount
+                        + (stage.isFrontier() || stage.hasActiveReader() ? 0 : BACKING_RANK_OFFSET);
+        while (safeCount + partition.plannedHolders.size() < stage.copies.targetCount) {
+            WorkerState destination = placement.chooseDestination(partition);
+            if (destination == null) {
+                deferredPartitions.add(partition);
+                return;
+            }
+            partition.plannedHolders =
+                    ImmutableLists.addElement(partition.plannedHolders, destination);
+            destination.copies.queue.add(new PlannedCopy(partition, rank++, sequenceNumber++));
+            batcher.addDestination(destination);
+        }
+    }
+
+    private static boolean hasCapacity(CopyEndpoint endpoint) {
+        int activeCount = endpoint.incomingById.size();
+        return activeCount < MIN_ACTIVE_COPIES
+                || (activeCount < MAX_ACTIVE_COPIES && endpoint.incomingBytes < MAX_ACTIVE_BYTES);
+    }
+
+    private void startCopy(Partition partition, WorkerState destination, CopyEndpoint endpoint) {
+        if (partition.stage.job.isEnding
+                || partition.holders.isEmpty()
+                || partition.holders.contains(destination)
+                || partition.countSafeHolders() >= partition.stage.copies.targetCount
+                || !CopyPlacement.hasRoom(destination, partition)) {
+            dropPlan(partition, destination);
+            return;
+        }
+        WorkerState source = partition.holders.getFirst();
+        for (WorkerState holder : partition.holders) {
+            if (holder.copies.outgoingCount < source.copies.outgoingCount) {
+                source = holder;
+            }
+        }
+        long transferId = outbox.createId();
+        source.copies.outgoingCount++;
+        endpoint.incomingById.put(transferId, new ActiveCopy(partition, source));
+        endpoint.incomingBytes += partition.storedBytes;
+        outbox.getMessage(destination)
+                .addTransfers(
+                        Transfer.newBuilder()
+                                .setTransferId(transferId)
+                                .setKind(TransferKind.TRANSFER_KIND_COPY)
+                                .setKey(partition.createKey())
+                                .setDigest(partition.digest)
+                                .setSource(source.peer));
+    }
+
+    private void dropPlan(Partition partition, WorkerState destination) {
+        partition.plannedHolders =
+                ImmutableLists.removeElement(partition.plannedHolders, destination);
+        markChanged(partition);
+    }
+
+    private void abandonCopies(WorkerState destination, Predicate<ActiveCopy> predicate) {
+        destination.copies.incomingById.entrySet().stream()
+                .filter(entry -> predicate.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(transferId -> finishCopy(destination, transferId, true));
+    }
+
+    /** Workers end the transfers of an ended job without reporting them. */
+    public void removeJob(JobRun job, Collection<WorkerState> workers) {
+        job.stages.forEach(placement::removeStage);
+        deferredPartitions.removeIf(partition -> partition.stage.job == job);
+        for (WorkerState worker : workers) {
+            worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job);
+            abandonCopies(worker, copy -> copy.partition().stage.job == job);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Peer copies, checkpoint uploads and restores. */
+package io.spotline.scheduler.transfer;

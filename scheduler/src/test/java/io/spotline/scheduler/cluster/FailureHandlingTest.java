@@ -1,0 +1,171 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_STORE;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FailureHandlingTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    private void startJob(int workerCount, int taskCount) {
+        for (long workerId = 1; workerId <= workerCount; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+        cluster.submitChain(2, taskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILURE_KIND_TASK", "FAILURE_KIND_WORKER", "FAILURE_KIND_STORE"})
+    void completesJobAndNamesWorkersThatFailEveryTask(FailureKind kind) {
+        startJob(6, 40);
+
+        for (int step = 0; step < 10_000 && !cluster.isCommitDecided(); step++) {
+            for (Lease lease : List.copyOf(cluster.leases)) {
+                if (lease.workerId() <= 3) {
+                    cluster.failTask(lease, kind, "bwa: not found");
+                }
+            }
+            // The healthy workers are much slower than the broken ones.
+            cluster.advanceTime(10_000);
+            if (step % 10 == 0 && cluster.leases.stream().anyMatch(l -> l.workerId() > 3)) {
+                cluster.leases.stream()
+                        .filter(lease -> lease.workerId() > 3)
+                        .findFirst()
+                        .ifPresent(lease -> cluster.finishTask(lease, 1));
+            }
+        }
+
+        assertThat(cluster.isCommitDecided()).isTrue();
+        assertThat(cluster.createWorkerStatuses())
+                .extracting(WorkerStatus::getQuarantineReason)
+                .map(reason -> reason.contains("bwa: not found"))
+                .containsExactly(true, true, true, false, false, false);
+    }
+
+    @Test
+    void failsJobAfterTaskFaultsOnThreeWorkers() {
+        startJob(5, 1);
+        List<Long> workerIds = new ArrayList<>();
+
+        while (cluster.findFailure().isEmpty()) {
+            workerIds.add(cluster.leases.getFirst().workerId());
+            cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bad record");
+        }
+
+        assertThat(workerIds).hasSize(3).doesNotHaveDuplicates();
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).isEqualTo("bad record");
+    }
+
+    @Test
+    void failsJobThatNoWorkerCanRun() {
+        startJob(2, 1);
+
+        failEveryLease(FAILURE_KIND_WORKER, 60);
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("no worker can run partition 0", "diskBudgetBytes");
+    }
+
+    @Test
+    void stallsThroughStoreOutage() {
+        startJob(2, 1);
+
+        failEveryLease(FAILURE_KIND_STORE, 600);
+
+        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.STALLED);
+    }
+
+    private void failEveryLease(FailureKind kind, int seconds) {
+        for (int step = 0; step < 10 * seconds; step++) {
+            List.copyOf(cluster.leases)
+                    .forEach(lease -> cluster.failTask(lease, kind, "exceeds diskBudgetBytes"));
+            cluster.advanceTime(100_000);
+        }
+    }
+
+    @Test
+    void failsJobWhoseTaskCrashesThreeWorkers() {
+        startJob(10, 1);
+
+        for (long newWorkerId = 11; newWorkerId <= 13; newWorkerId++) {
+            Lease lease = cluster.leases.getFirst();
+            crashWorker(lease.workerId(), newWorkerId, List.of(lease));
+        }
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("System.exit(0)", "partition 0 of stage 0");
+        assertThat(cluster.findFinalReport().orElseThrow().getRevocationCount()).isZero();
+    }
+
+    @Test
+    void isolatesSuspectsOfOneCrashWithoutCountingIt() {
+        cluster.addWorker(1, 2);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+
+        for (long workerId = 1; workerId <= 5; workerId++) {
+            crashWorker(workerId, workerId + 1, List.copyOf(cluster.leases));
+        }
+
+        assertThat(cluster.findFailure()).isEmpty();
+        assertThat(cluster.leases).hasSize(2).allMatch(lease -> lease.task().getIsolated());
+    }
+
+    private void crashWorker(long workerId, long newWorkerId, List<Lease> suspects) {
+        ProcessCrash.Builder crash =
+                ProcessCrash.newBuilder().setPreviousWorkerId(workerId).setCause("System.exit(0)");
+        for (Lease lease : suspects) {
+            cluster.startTask(lease);
+            crash.addSuspects(
+                    RunningTask.newBuilder()
+                            .setAttemptId(lease.task().getAttemptId())
+                            .setKey(lease.task().getKey()));
+        }
+        cluster.removeWorker(workerId);
+        cluster.registerWorker(
+                cluster.createRegistration(newWorkerId, suspects.size()).setCrash(crash));
+    }
+
+    @Test
+    void neverCountsRevocations() {
+        startJob(20, 1);
+
+        for (int count = 0; count < 10; count++) {
+            cluster.startTask(cluster.leases.getFirst());
+            cluster.removeWorker(cluster.leases.getFirst().workerId());
+            cluster.advanceTime(4_000_000);
+        }
+
+        assertThat(cluster.findFailure()).isEmpty();
+        assertThat(cluster.leases).hasSize(1);
+    }
+
+    @Test
+    void runsEachTaskOnTwoWorkersAndNamesTheOperatorThatDiffers() {
+        cluster.verifiesDeterminism = true;
+        startJob(3, 1);
+
+        Lease first = cluster.finishTask(1);
+        Lease second = cluster.finishTask(1);
+        cluster.finishTask(2);
+        cluster.finishTask(3);
+
+        assertThat(second.task().getKey()).isEqualTo(first.task().getKey());
+        assertThat(second.workerId()).isNotEqualTo(first.workerId());
+        assertThat(cluster.findFailure().orElseThrow().getOperatorName()).isEqualTo("operator1");
+    }
+}

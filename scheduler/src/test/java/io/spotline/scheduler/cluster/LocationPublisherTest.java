@@ -1,0 +1,70 @@
+package io.spotline.scheduler.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LocationPublisherTest {
+    private static final int WORKER_COUNT = 4;
+    private static final long DELAY_MICROS =
+            WORKER_COUNT * LocationPublisher.COPY_DELAY_MICROS_PER_SUBSCRIBER;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @Test
+    void announcesSecondHoldersInOneDeltaPerReader() {
+        for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+        cluster.submitChain(2, WORKER_COUNT, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.COPIES_3);
+        cluster.finishStagesBefore(1);
+        cluster.locationUpdates.clear();
+
+        finishCopies();
+        assertThat(cluster.locationUpdates).isEmpty();
+        cluster.advanceTime(DELAY_MICROS);
+        cluster.advanceTime(DELAY_MICROS);
+
+        assertThat(cluster.locationUpdates)
+                .hasSize(WORKER_COUNT)
+                .allSatisfy(
+                        delta -> {
+                            assertThat(delta.getPartitionIndexesList())
+                                    .containsExactlyInAnyOrder(0, 1, 2, 3);
+                            assertThat(delta.getAlternateHoldersList()).doesNotContain(0);
+                        });
+    }
+
+    private void finishCopies() {
+        for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
+            for (Transfer transfer : List.copyOf(cluster.transfersByWorkerId.get(workerId))) {
+                if (transfer.getKind() == TransferKind.TRANSFER_KIND_COPY) {
+                    cluster.reportEvent(workerId, createSuccess(transfer));
+                }
+            }
+        }
+    }
+
+    private static WorkerEvent.Builder createSuccess(Transfer transfer) {
+        return WorkerEvent.newBuilder()
+                .setTransferFinished(
+                        TransferFinished.newBuilder()
+                                .setTransferId(transfer.getTransferId())
+                                .setKind(transfer.getKind())
+                                .setOutcome(TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED)
+                                .setPartition(
+                                        PartitionInfo.newBuilder()
+                                                .setKey(transfer.getKey())
+                                                .setDigest(transfer.getDigest())));
+    }
+}

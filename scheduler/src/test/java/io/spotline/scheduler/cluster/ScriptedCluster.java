@@ -1,0 +1,265 @@
+package io.spotline.scheduler.cluster;
+
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.HeavyBucket;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerCommand;
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.SchedulerEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Drives a scheduler step by step: records commit at once, and tasks finish when a test says so.
+ */
+final class ScriptedCluster {
+    static final long JOB_ID = 7;
+    static final long GRACE_MICROS = 1_000_000;
+
+    record Lease(long workerId, TaskSpec task) {
+        int getStageIndex() {
+            return task.getKey().getStageIndex();
+        }
+    }
+
+    final Deque<Lease> leases = new ArrayDeque<>();
+    final List<MetadataRecord> records = new ArrayList<>();
+    final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
+    final List<PartitionKey> deletedKeys = new ArrayList<>();
+    final List<LocationUpdate> locationUpdates = new ArrayList<>();
+    boolean commitsRecords = true;
+    boolean verifiesDeterminism;
+    long partitionBytes = 1000;
+    private long leaderEpoch = 1;
+    private Scheduler scheduler = createScheduler();
+    private long nowMicros = 1_000_000;
+
+    private Scheduler createScheduler() {
+        return new ClusterScheduler(
+                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000));
+    }
+
+    /** Starts a scheduler from the committed records. No worker is registered with it. */
+    void replaceLeader() {
+        leaderEpoch++;
+        leases.clear();
+        scheduler = createScheduler();
+        for (MetadataRecord record : records) {
+            scheduler.handleEvent(nowMicros, new SchedulerEvent.RecordCommitted(record));
+        }
+        advanceTime(0);
+    }
+
+    void advanceTime(long micros) {
+        nowMicros += micros;
+        deliverEvent(new SchedulerEvent.StoreReachabilityChanged(true));
+    }
+
+    /** Commits a record that the scheduler has not proposed. */
+    void commitRecord(MetadataRecord.Builder record) {
+        records.add(record.setTimeMicros(nowMicros).build());
+        deliverEvent(new SchedulerEvent.RecordCommitted(records.getLast()));
+    }
+
+    void addWorker(long workerId, int slotCount) {
+        addWorker(workerId, slotCount, 0);
+    }
+
+    void addWorker(long workerId, int slotCount, long launchMicros) {
+        registerWorker(createRegistration(workerId, slotCount).setLaunchMicros(launchMicros));
+    }
+
+    Registration.Builder createRegistration(long workerId, int slotCount) {
+        return Registration.newBuilder()
+                .setPeer(Peer.newBuilder().setWorkerId(workerId))
+                .setSlotCount(slotCount)
+                .setLeaderEpoch(leaderEpoch - 1)
+                .setPool("pool-" + workerId % 2);
+    }
+
+    void registerWorker(Registration.Builder registration) {
+        deliverEvent(new SchedulerEvent.WorkerRegistered(registration.build()));
+    }
+
+    void removeWorker(long workerId) {
+        leases.removeIf(lease -> lease.workerId() == workerId);
+        deliverEvent(new SchedulerEvent.WorkerLost(workerId));
+    }
+
+    /** Submits a source, {@code stageCount - 2} inner stages and a sink, linked by {@code kind}. */
+    void submitChain(int stageCount, int taskCount, InputKind kind, PolicyKind policy) {
+        StageGraph.Builder graph = StageGraph.newBuilder();
+        OutputKind outputKind =
+                kind == InputKind.INPUT_KIND_SHUFFLE
+                        ? OutputKind.OUTPUT_KIND_SHUFFLED
+                        : OutputKind.OUTPUT_KIND_PARTITIONED;
+        for (int index = 0; index < stageCount; index++) {
+            Stage.Builder stage =
+                    graph.addStagesBuilder()
+                            .setName("s" + index)
+                            .addOperatorNames("operator" + index)
+                            .setFixedTaskCount(taskCount);
+            stage.setOutputKind(index == stageCount - 1 ? OutputKind.OUTPUT_KIND_SINK : outputKind);
+            if (index == 0) {
+                stage.getSourceBuilder()
+                        .addAllTasks(
+                                Collections.nCopies(taskCount, SourceTask.getDefaultInstance()));
+            } else {
+                stage.addInputsBuilder().setStageIndex(index - 1).setKind(kind);
+            }
+        }
+        JobSubmitted.Builder submission =
+                JobSubmitted.newBuilder()
+                        .setGraph(graph)
+                        .setOptions(JobOptions.newBuilder().setPolicy(policy.getName()));
+        submission
+                .getDefinitionBuilder()
+                .setJobId(JOB_ID)
+                .setVerifyDeterminism(verifiesDeterminism);
+        commitRecord(MetadataRecord.newBuilder().setJobId(JOB_ID).setJobSubmitted(submission));
+    }
+
+    /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */
+    Lease finishTask(long digest, HeavyBucket... heavyBuckets) {
+        return finishTask(
+                Collections.min(leases, Comparator.comparingInt(Lease::getStageIndex)),
+                digest,
+                heavyBuckets);
+    }
+
+    Lease finishTask(Lease lease, long digest, HeavyBucket... heavyBuckets) {
+        leases.remove(lease);
+        PartitionInfo.Builder info =
+                PartitionInfo.newBuilder()
+                        .setKey(lease.task().getKey())
+                        .setDigest(digest)
+                        .addAllHeavyBuckets(List.of(heavyBuckets))
+                        .setRawBytes(1000)
+                        .setStoredBytes(partitionBytes)
+                        .setComputeMicros(1000)
+                        .setObjectId(lease.task().getAttemptId());
+        WorkerEvent.Builder event =
+                WorkerEvent.newBuilder()
+                        .setTaskSucceeded(
+                                TaskSucceeded.newBuilder()
+                                        .setAttemptId(lease.task().getAttemptId())
+                                        .setPartition(info));
+        reportEvent(lease.workerId(), event);
+        return lease;
+    }
+
+    void reportEvent(long workerId, WorkerEvent.Builder event) {
+        deliverEvent(
+                new SchedulerEvent.WorkerReported(
+                        workerId, WorkerReport.newBuilder().addEvents(event).build()));
+    }
+
+    void startTask(Lease lease) {
+        reportEvent(
+                lease.workerId(),
+                WorkerEvent.newBuilder().setStartedAttemptId(lease.task().getAttemptId()));
+    }
+
+    void failTask(Lease lease, FailureKind kind, String message) {
+        leases.remove(lease);
+        TaskFailed.Builder failure =
+                TaskFailed.newBuilder()
+                        .setAttemptId(lease.task().getAttemptId())
+                        .setKind(kind)
+                        .setFailure(Failure.newBuilder().setMessage(message));
+        reportEvent(lease.workerId(), WorkerEvent.newBuilder().setTaskFailed(failure));
+    }
+
+    boolean isCommitDecided() {
+        return records.stream().anyMatch(MetadataRecord::hasCommitDecided);
+    }
+
+    Optional<JobReport> findFinalReport() {
+        return records.stream()
+                .filter(MetadataRecord::hasJobEnded)
+                .map(MetadataRecord::getJobEnded)
+                .findFirst();
+    }
+
+    Optional<Failure> findFailure() {
+        return findFinalReport().map(JobReport::getFailure);
+    }
+
+    List<WorkerStatus> createWorkerStatuses() {
+        return scheduler.createWorkerStatuses(nowMicros);
+    }
+
+    void finishStagesBefore(int stageIndex) {
+        while (leases.stream().anyMatch(lease -> lease.getStageIndex() < stageIndex)) {
+            finishTask(1);
+        }
+    }
+
+    JobReport createReport() {
+        return scheduler.createJobReport(JOB_ID, nowMicros).orElseThrow();
+    }
+
+    private void deliverEvent(SchedulerEvent firstEvent) {
+        Deque<SchedulerEvent> events = new ArrayDeque<>(List.of(firstEvent));
+        while (!events.isEmpty()) {
+            nowMicros += 100;
+            for (SchedulerEvent event; (event = events.poll()) != null; ) {
+                scheduler.handleEvent(nowMicros, event);
+            }
+            for (SchedulerCommand command : scheduler.schedule(nowMicros)) {
+                if (commitsRecords
+                        && command
+                                instanceof
+                                SchedulerCommand.ProposeRecords(List<MetadataRecord> proposed)) {
+                    records.addAll(proposed);
+                    proposed.forEach(
+                            record -> events.add(new SchedulerEvent.RecordCommitted(record)));
+                } else if (command
+                        instanceof
+                        SchedulerCommand.SendMessage(long workerId, LeaderMessage message)) {
+                    leases.removeIf(
+                            lease ->
+                                    message.getCancelledAttemptIdsList()
+                                            .contains(lease.task().getAttemptId()));
+                    locationUpdates.addAll(message.getLocationsList());
+                    deletedKeys.addAll(message.getDeletedPartitionsList());
+                    message.getTasksList().forEach(task -> leases.add(new Lease(workerId, task)));
+                    transfersByWorkerId
+                            .computeIfAbsent(workerId, _ -> new ArrayList<>())
+                            .addAll(message.getTransfersList());
+                }
+            }
+        }
+    }
+}

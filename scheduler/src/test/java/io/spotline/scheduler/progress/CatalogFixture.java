@@ -1,0 +1,54 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.StageLayout;
+import io.spotline.scheduler.estimate.RevocationEstimator;
+import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.CopyBatcher;
+import io.spotline.scheduler.transfer.CopyPlacement;
+import io.spotline.scheduler.transfer.Replicator;
+
+/** A catalog and a reclaimer with one worker and one resolved stage without consumers. */
+final class CatalogFixture {
+    final Outbox outbox = new Outbox(1);
+    final WorkerState worker;
+    final StageRun stage;
+    final PartitionCatalog catalog;
+    final DiskReclaimer reclaimer;
+
+    CatalogFixture(int partitionCount) {
+        Fleet fleet = new Fleet();
+        Lineage lineage = new Lineage();
+        LocationPublisher locations = new LocationPublisher(outbox);
+        Attempts attempts = new Attempts(fleet, lineage, locations, outbox);
+        CopyPlacement placement = new CopyPlacement(fleet, new RevocationEstimator(fleet));
+        Replicator replicator = new Replicator(placement, new CopyBatcher(fleet, outbox), outbox);
+        CheckpointTransfers checkpoints =
+                new CheckpointTransfers(
+                        fleet, lineage, attempts, new StoreBandwidthEstimator(), outbox);
+        catalog =
+                new PartitionCatalog(
+                        lineage,
+                        attempts,
+                        locations,
+                        replicator,
+                        new JobProgress(lineage, outbox),
+                        outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
+        worker = fleet.addWorker(Registration.getDefaultInstance(), 0);
+        JobSubmitted.Builder submission = JobSubmitted.newBuilder();
+        submission.getGraphBuilder().addStagesBuilder();
+        stage = new JobRun(1, submission.build(), 0).stages.getFirst();
+        stage.resolveLayout(StageLayout.newBuilder().setTaskCount(partitionCount).build());
+    }
+}
