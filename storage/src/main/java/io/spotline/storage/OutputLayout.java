@@ -3,6 +3,9 @@ package io.spotline.storage;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The names of a job's attempts and of its published files. */
 public final class OutputLayout {
@@ -56,6 +59,20 @@ public final class OutputLayout {
                                 StorageUris.getFileName(outputDirectory.toString()).hashCode());
         return StorageUris.formatFileUri(
                 outputDirectory.resolveSibling(".spotline-" + jobName + "-" + outputHash));
+    }
+
+    /** Returns a test for the URIs that {@link #getAttemptUri} gives the job of {@code commit}. */
+    static Predicate<String> createAttemptMatcher(OutputCommit commit) {
+        String outputsRegex =
+                commit.outputs().stream()
+                        .map(
+                                output ->
+                                        Pattern.quote(output.name())
+                                                + "/[0-9a-f]{16}/part-[0-9]+"
+                                                + Pattern.quote(output.fileSuffix()))
+                        .collect(Collectors.joining("|", "/(", ")"));
+        String attemptsUri = getAttemptsUri(commit.outputUri(), commit.jobId());
+        return Pattern.compile(Pattern.quote(attemptsUri) + outputsRegex).asMatchPredicate();
     }
 
     public static String getManifestUri(String outputUri) {

@@ -2,17 +2,14 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Publishes all outputs of a job in one atomic step, and deletes the attempts that remain.
@@ -72,33 +69,46 @@ public final class OutputPublisher {
     }
 
     /**
-     * Deletes the job's attempts, except those that its published output consists of. Call it only
-     * after {@link #publishOutput} has returned, or once the job's failure or cancellation is
-     * replicated. A later call also removes what a stale worker has written since.
+     * Deletes the attempts that {@code commit} does not list. On S3 the listed parts are the
+     * output, so they stay whatever has happened to the manifest, as do files that a user has put
+     * beside them. Call it only after {@link #publishOutput} has returned or failed for good. A
+     * later call also removes what a stale worker has written since.
+     */
+    public void deleteUncommittedAttempts(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
+        String attemptsUri = OutputLayout.getAttemptsUri(outputUri, commit.jobId());
+        if (!StorageUris.isS3Uri(outputUri)) {
+            StagingDirectory.deleteAttemptsDirectory(StorageUris.getPath(attemptsUri));
+            return;
+        }
+        store.abortUploads(attemptsUri);
+        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        uris.removeIf(OutputLayout.createAttemptMatcher(commit).negate());
+        uris.removeAll(listPartUris(outputUri, OutputManifest.createManifest(commit, outputUri)));
+        store.deleteObjects(uris);
+    }
+
+    /**
+     * Deletes the attempts of a job that ended without a commit, once its end is replicated. Parts
+     * that the output's manifest lists stay.
      */
     public void deleteUnpublishedAttempts(String outputUri, long jobId) throws IOException {
         String attemptsUri = OutputLayout.getAttemptsUri(outputUri, jobId);
         if (!StorageUris.isS3Uri(outputUri)) {
-            deleteAttemptsDirectory(StorageUris.getPath(attemptsUri));
+            StagingDirectory.deleteAttemptsDirectory(StorageUris.getPath(attemptsUri));
             return;
         }
         store.abortUploads(attemptsUri);
-        Set<String> unpublishedUris = new HashSet<>(listLengths(attemptsUri).keySet());
-        Optional<OutputManifest> manifest =
-                OutputManifest.findManifest(store, outputUri)
-                        .filter(found -> found.jobId().equals(HexFormat.of().toHexDigits(jobId)));
-        if (manifest.isPresent()) {
-            if (unpublishedUris.isEmpty()) {
-                deleteOrphanedManifest(outputUri);
-            }
-            manifest.get()
-                    .files()
-                    .forEach(
-                            file ->
-                                    unpublishedUris.remove(
-                                            StorageUris.joinUri(outputUri, file.object())));
-        }
-        store.deleteObjects(unpublishedUris);
+        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        OutputManifest.findManifest(store, outputUri)
+                .ifPresent(manifest -> uris.removeAll(listPartUris(outputUri, manifest)));
+        store.deleteObjects(uris);
+    }
+
+    private static Set<String> listPartUris(String outputUri, OutputManifest manifest) {
+        return manifest.files().stream()
+                .map(file -> StorageUris.joinUri(outputUri, file.object()))
+                .collect(Collectors.toSet());
     }
 
     private void publishManifest(OutputCommit commit) throws IOException {
@@ -233,24 +243,6 @@ public final class OutputPublisher {
             lengthsByUri.put(object.uri(), object.length());
         }
         return lengthsByUri;
-    }
-
-    /** Moves the directory away first, so that no partly deleted staging directory is renamed. */
-    private static void deleteAttemptsDirectory(Path attemptsDirectory) throws IOException {
-        String deletedPrefix = attemptsDirectory + "-deleted-";
-        try {
-            Files.move(
-                    attemptsDirectory,
-                    Path.of(deletedPrefix + UUID.randomUUID()),
-                    StandardCopyOption.ATOMIC_MOVE);
-        } catch (NoSuchFileException _) {
-            // An earlier call has moved it, and may have stopped before deleting it.
-        }
-        for (Path sibling : LocalFiles.listChildren(LocalFiles.getParent(attemptsDirectory))) {
-            if (sibling.toString().startsWith(deletedPrefix)) {
-                LocalFiles.deleteTree(sibling);
-            }
-        }
     }
 
     private static void checkRenameTarget(String outputUri, Path directory) throws IOException {

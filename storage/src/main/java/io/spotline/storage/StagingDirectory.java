@@ -1,7 +1,9 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashSet;
@@ -15,6 +17,8 @@ import java.util.UUID;
  * later step fails, and an incomplete directory cannot be published.
  */
 final class StagingDirectory implements AutoCloseable {
+    private static final String NAME_PREFIX = ".staging-";
+
     private final Path root;
     private final OutputManifest manifest;
     private final Set<Path> directories = new LinkedHashSet<>();
@@ -22,7 +26,7 @@ final class StagingDirectory implements AutoCloseable {
     StagingDirectory(Path parentDirectory, OutputManifest manifest) throws IOException {
         this.manifest = manifest;
         LocalFiles.createDirectories(parentDirectory);
-        root = Files.createDirectory(parentDirectory.resolve(".staging-" + UUID.randomUUID()));
+        root = Files.createDirectory(parentDirectory.resolve(NAME_PREFIX + UUID.randomUUID()));
         directories.add(root);
         for (String outputName : manifest.outputs()) {
             Path directory = root;
@@ -56,6 +60,37 @@ final class StagingDirectory implements AutoCloseable {
         Path target = resolveTarget(directory);
         Files.move(root, target, StandardCopyOption.ATOMIC_MOVE);
         LocalFiles.syncPath(LocalFiles.getParent(target));
+    }
+
+    /**
+     * Deletes a job's attempts, and the staging directories among them, without creating anything
+     * outside {@code attemptsDirectory}. The attempts go first, so that no staging directory can be
+     * filled afterwards. A staging directory is renamed before its deletion, so that its owner
+     * cannot publish it partly deleted.
+     */
+    static void deleteAttemptsDirectory(Path attemptsDirectory) throws IOException {
+        for (Path child : LocalFiles.listChildren(attemptsDirectory)) {
+            if (!isStagingDirectory(child)) {
+                LocalFiles.deleteTree(child);
+            }
+        }
+        for (Path child : LocalFiles.listChildren(attemptsDirectory)) {
+            Path deleted = attemptsDirectory.resolve(".deleted-" + UUID.randomUUID());
+            try {
+                LocalFiles.deleteTree(Files.move(child, deleted, StandardCopyOption.ATOMIC_MOVE));
+            } catch (NoSuchFileException _) {
+                // Another process has published or deleted it.
+            }
+        }
+        try {
+            Files.deleteIfExists(attemptsDirectory);
+        } catch (DirectoryNotEmptyException _) {
+            // A stale worker or leader has written to it since; the next cleanup pass removes that.
+        }
+    }
+
+    private static boolean isStagingDirectory(Path path) {
+        return String.valueOf(path.getFileName()).startsWith(NAME_PREFIX);
     }
 
     @Override

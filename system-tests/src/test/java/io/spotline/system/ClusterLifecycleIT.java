@@ -275,6 +275,20 @@ class ClusterLifecycleIT {
     }
 
     @Test
+    void deletesOnlyItsOwnFilesInTheClusterDirectory() throws Exception {
+        launcher.checkCommand("cluster", "up", "--workers=1", "--cluster=mixed");
+        Path file = Files.writeString(directory.resolve("mixed/results.tsv"), "keep");
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=mixed");
+        assertThat(directory.resolve("mixed").toFile().list()).containsExactly("results.tsv");
+
+        Path foreignFile =
+                Files.writeString(file.resolveSibling("cluster.json"), "{\"version\": 1}");
+        assertThat(launcher.runCommand("cluster", "down", "--delete", "--cluster=mixed").errors())
+                .contains("does not describe a Spotline cluster");
+        assertThat(foreignFile).exists();
+    }
+
+    @Test
     void reportsProcessThatFailsToStart() throws Exception {
         Launcher.Result result =
                 launcher.runCommand(

@@ -162,6 +162,11 @@ record ClusterDescriptor(
             throw new IOException(
                     file + " does not have version " + VERSION + "; use the release that wrote it");
         }
+        // 'cluster down' deletes files beside it, so another program's file must not pass.
+        if (descriptor.coordinatorAddresses() == null
+                || descriptor.credentialsDirectory() == null) {
+            throw new IOException(file + " does not describe a Spotline cluster");
+        }
         return descriptor;
     }
 

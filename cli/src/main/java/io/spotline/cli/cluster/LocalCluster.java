@@ -226,10 +226,19 @@ public final class LocalCluster implements AutoCloseable {
         LocalFiles.deleteTree(disks.getTemporaryDirectory());
     }
 
-    /** Kills all processes and deletes all state, including the cluster's own store. */
+    /**
+     * Kills all processes and deletes all state, including the cluster's own store. Other files in
+     * the directory stay.
+     */
     public void deleteCluster() throws IOException, InterruptedException {
         stopProcesses();
-        LocalFiles.deleteTree(directory);
+        for (String name :
+                List.of("disks", "logs", "pids", "credentials", ClusterDescriptor.FILE_NAME)) {
+            LocalFiles.deleteTree(directory.resolve(name));
+        }
+        if (LocalFiles.isAbsentOrEmpty(directory)) {
+            Files.deleteIfExists(directory);
+        }
     }
 
     public ApiClient createClient(Duration retryTimeout) throws IOException {

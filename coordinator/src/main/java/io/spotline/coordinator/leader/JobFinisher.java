@@ -9,6 +9,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
@@ -99,12 +100,11 @@ final class JobFinisher {
     private void publishJob(JobDefinition job, MetadataRecord decision)
             throws IOException, InterruptedException {
         long jobId = job.getJobId();
-        List<OutputCommit.Output> outputs =
-                decision.getCommitDecided().getOutputsList().stream()
-                        .map(JobFinisher::convertOutput)
-                        .toList();
-        Optional<Failure> failure =
-                publishOutput(new OutputCommit(job.getOutputUri(), jobId, outputs));
+        // A user may have moved or deleted the output of an ended job.
+        if (!state.isJobUnfinished(jobId)) {
+            return;
+        }
+        Optional<Failure> failure = publishOutput(convertCommit(job, decision));
         JobReport.Builder report =
                 leader.getReporter().createReport(jobId).toBuilder()
                         .clearStallReason()
@@ -133,6 +133,15 @@ final class JobFinisher {
                 Thread.sleep(PUBLICATION_RETRY_DELAY);
             }
         }
+    }
+
+    private static OutputCommit convertCommit(JobDefinition job, MetadataRecord decision) {
+        return new OutputCommit(
+                job.getOutputUri(),
+                job.getJobId(),
+                decision.getCommitDecided().getOutputsList().stream()
+                        .map(JobFinisher::convertOutput)
+                        .toList());
     }
 
     private static OutputCommit.Output convertOutput(CommittedOutput output) {
@@ -168,9 +177,7 @@ final class JobFinisher {
                 Thread.sleep(delay.minus(previousDelay));
                 previousDelay = delay;
             }
-            retryDeletion(
-                    job,
-                    () -> publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId()));
+            retryDeletion(job, () -> deleteAttempts(job, end));
             retryDeletion(job, () -> context.store().deletePrefix(job.getCheckpointUri()));
         }
         leader.getAppender()
@@ -179,6 +186,24 @@ final class JobFinisher {
                                 .setRecord(leader.getClock().createRecord(job.getJobId()))
                                 .setCleaned(true)
                                 .build());
+    }
+
+    private void deleteAttempts(JobDefinition job, MetadataRecord end) throws IOException {
+        Optional<MetadataRecord> decision =
+                state.findJob(job.getJobId())
+                        .flatMap(found -> found.findRecord(RecordCase.COMMIT_DECIDED));
+        if (decision.isPresent()) {
+            publisher.deleteUncommittedAttempts(convertCommit(job, decision.get()));
+            return;
+        }
+        // A job loses its commit record when it is cleaned; under release 0.1.0, when it ended.
+        boolean hasUnknownParts =
+                state.findActiveSubmission(job.getJobId()).isEmpty()
+                        || (StorageUris.isS3Uri(job.getOutputUri())
+                                && end.getJobEnded().getState().equals(JobStates.COMPLETED));
+        if (!hasUnknownParts) {
+            publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId());
+        }
     }
 
     private void retryDeletion(JobDefinition job, Deletion deletion) throws InterruptedException {

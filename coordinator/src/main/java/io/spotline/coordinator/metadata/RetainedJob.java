@@ -129,8 +129,9 @@ final class RetainedJob {
     }
 
     /**
-     * Keeps the log, the submission without its graph, and the saved checkpoints with their
-     * digests. The final report lists those, and the decision log may not have them yet.
+     * Keeps the log, the submission without its graph, the commit, whose parts the cleanup must
+     * spare, and the saved checkpoints with their digests. The final report lists those, and the
+     * decision log may not have them yet.
      */
     private void removeProgressRecords() {
         for (StateRecord retained : createMetadata().records()) {
@@ -146,6 +147,7 @@ final class RetainedJob {
         removeSlots(
                 slot ->
                         slot.kind() != RecordCase.CHECKPOINT_SAVED
+                                && !slot.equals(COMMIT_SLOT)
                                 && !(slot.kind() == RecordCase.STAGE_COMPLETED
                                         && hasCheckpoint(slot.stageIndex())));
     }

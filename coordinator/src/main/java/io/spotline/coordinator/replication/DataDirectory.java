@@ -9,12 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
 /** A coordinator's locked directory: its identity and its Raft storage. */
 public final class DataDirectory implements AutoCloseable {
     /** Two preallocated log segments. */
     static final long MIN_FREE_BYTES = 2 * RaftSettings.SEGMENT_BYTES;
+
+    private static final String RAFT_NAME = "raft-storage";
+    private static final String TEMPORARY_NAME = "temporary-jars";
 
     private final Path directory;
     private final Path identityFile;
@@ -23,6 +27,14 @@ public final class DataDirectory implements AutoCloseable {
     public DataDirectory(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory).toAbsolutePath();
         identityFile = this.directory.resolve("identity");
+        if (Stream.of("identity", "lock").map(directory::resolve).noneMatch(Files::exists)
+                && Stream.of(RAFT_NAME, TEMPORARY_NAME)
+                        .map(directory::resolve)
+                        .anyMatch(Files::exists)) {
+            throw new IOException(
+                    "dataDirectory=%s holds a %s or %s that no coordinator created; use an empty directory"
+                            .formatted(directory, RAFT_NAME, TEMPORARY_NAME));
+        }
         lockChannel =
                 FileChannel.open(
                         directory.resolve("lock"),
@@ -44,13 +56,17 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns an empty directory for files that need not survive a restart. */
     public Path createTemporaryDirectory() throws IOException {
-        Path temporaryDirectory = directory.resolve("temporary-jars");
+        Path temporaryDirectory = directory.resolve(TEMPORARY_NAME);
         FileUtils.deleteFully(temporaryDirectory);
         return Files.createDirectory(temporaryDirectory);
     }
 
+    Path getClockOffsetFile() {
+        return directory.resolve("clock-offset");
+    }
+
     Path getRaftDirectory() {
-        return directory.resolve("raft-storage");
+        return directory.resolve(RAFT_NAME);
     }
 
     /** Returns the directory in which Ratis keeps the log, the vote and the configuration. */

@@ -1,8 +1,10 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageException;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -98,7 +100,16 @@ public final class JarRepository {
         for (String directoryUri : store.listAllPages(layout.getJarsUri(), false).directoryUris()) {
             String name = directoryUri.substring(layout.getJarsUri().length()).replace("/", "");
             if (name.matches("\\d{1,18}") && Long.parseLong(name) < generation) {
-                store.deletePrefix(directoryUri);
+                store.abortUploads(directoryUri);
+                // The store URI may be a bucket in which a user keeps other files under jars/.
+                store.deleteObjects(
+                        store.listAllPages(directoryUri, false).objects().stream()
+                                .map(ObjectInfo::uri)
+                                .filter(
+                                        uri ->
+                                                StorageUris.getFileName(uri)
+                                                        .matches(SHA256_FORMAT + "\\.jar"))
+                                .toList());
             }
         }
     }

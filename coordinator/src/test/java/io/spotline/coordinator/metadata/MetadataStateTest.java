@@ -57,7 +57,10 @@ class MetadataStateTest {
         assertThat(completeStage(1, 1)).isEqualTo(RECORD_OUTCOME_REJECTED);
 
         JobMetadata job = state.findJob(1).orElseThrow();
-        assertThat(job.records()).hasSize(2);
+        assertThat(job.records()).hasSize(3);
+        assertThat(job.findRecord(MetadataRecord.RecordCase.COMMIT_DECIDED))
+                .as("for the cleanup")
+                .isPresent();
         assertThat(job.getSubmission().getJobSubmitted().hasGraph()).isFalse();
     }
 
@@ -219,12 +222,14 @@ class MetadataStateTest {
         try (ObjectStore store = ObjectStores.createDefault()) {
             StoreLayout layout = new StoreLayout(StorageUris.formatFileUri(directory));
             for (long generation : new long[] {0, 1, 10}) {
-                store.putBytes(layout.getJarUri(generation, "jar"), new byte[1]);
+                store.putBytes(layout.getJarUri(generation, "a".repeat(64)), new byte[1]);
             }
             new JarRepository(store, layout, directory).deleteJarsBefore(1);
             assertThat(store.listObjects(layout.getJarsUri()))
                     .extracting(ObjectInfo::uri)
-                    .containsExactly(layout.getJarUri(1, "jar"), layout.getJarUri(10, "jar"));
+                    .containsExactly(
+                            layout.getJarUri(1, "a".repeat(64)),
+                            layout.getJarUri(10, "a".repeat(64)));
         }
     }
 

@@ -9,6 +9,7 @@ import io.spotline.storage.DirectoryListing;
 import io.spotline.storage.ListPage;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
@@ -17,6 +18,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,5 +91,27 @@ class DirectoryContractTest extends ObjectStoreContract {
             token = page.nextToken();
         }
         return uris.stream().map(uri -> uri.substring(base.length())).toList();
+    }
+
+    /**
+     * 'spotline run' kills the leader at any point of a cleanup, and then deletes only the
+     * attempts.
+     */
+    @Test
+    void cleanupCreatesNothingBesideTheOutput() throws Exception {
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        var publisher = new OutputPublisher(store);
+        publisher.publishOutput(commit);
+        Path parent = StorageUris.getPath(base);
+        try (WatchService watcher = parent.getFileSystem().newWatchService()) {
+            parent.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+
+            publisher.deleteUncommittedAttempts(commit);
+            Files.createFile(parent.resolve("marker"));
+
+            assertThat(watcher.take().pollEvents().getFirst().context())
+                    .isEqualTo(Path.of("marker"));
+        }
+        assertThat(parent.toFile().list()).containsExactlyInAnyOrder("out", "marker");
     }
 }

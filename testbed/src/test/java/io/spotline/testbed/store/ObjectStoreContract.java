@@ -425,13 +425,41 @@ abstract class ObjectStoreContract {
 
         store.putBytes(manifestUri, staleManifest);
         assertThat(publisher.isOutputPresent(outputUri)).isFalse();
-        publisher.deleteUnpublishedAttempts(outputUri, 1);
-        assertThat(store.listObjects(base)).isEmpty();
 
         OutputCommit laterCommit = writeAttempts(store, outputUri, 2);
         store.putBytes(manifestUri, staleManifest);
         finishJob(store, laterCommit);
         assertOutput(outputUri, 2);
+    }
+
+    /** A user moves the output in key order, or with the manifest last, during a cleanup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cleanupSparesAnOutputThatIsBeingMoved(boolean isManifestFirst) throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a directory output is outside the attempts");
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        finishJob(store, commit);
+        List<String> partUris =
+                Globs.expandGlob(store, base + "out/counts").stream().map(ObjectInfo::uri).toList();
+        store.deleteObjects(
+                isManifestFirst ? List.of(OutputLayout.getManifestUri(base + "out")) : partUris);
+        List<ObjectInfo> expectedObjects = store.listObjects(base);
+
+        new OutputPublisher(store).deleteUncommittedAttempts(commit);
+
+        assertThat(store.listObjects(base)).isNotEmpty().isEqualTo(expectedObjects);
+    }
+
+    @Test
+    void cleanupSparesAUsersIndexBesideAPart() throws IOException {
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        finishJob(store, commit);
+        String indexUri = Globs.expandGlob(store, base + "out/counts").getFirst().uri() + ".tbi";
+        store.putBytes(indexUri, new byte[1]);
+
+        new OutputPublisher(store).deleteUncommittedAttempts(commit);
+
+        assertThat(store.findObject(indexUri)).isPresent();
     }
 
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
@@ -454,7 +482,7 @@ abstract class ObjectStoreContract {
     static void finishJob(ObjectStore leaderStore, OutputCommit commit) throws IOException {
         var publisher = new OutputPublisher(leaderStore);
         publisher.publishOutput(commit);
-        publisher.deleteUnpublishedAttempts(commit.outputUri(), commit.jobId());
+        publisher.deleteUncommittedAttempts(commit);
     }
 
     void assertOutput(String outputUri, long expectedJobId) throws IOException {
