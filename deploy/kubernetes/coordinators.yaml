@@ -66,8 +66,12 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+          # Ready means voting and in touch with the leader, so that a rollout or an eviction keeps
+          # the quorum. It must not be a liveness probe: a member without a quorum is not ready.
           readinessProbe:
             httpGet: {scheme: HTTPS, port: 7000, path: /health}
+            periodSeconds: 2
+            failureThreshold: 1
           resources:
             requests: {cpu: "4", memory: 16Gi}
             limits: {memory: 16Gi}

@@ -3,12 +3,16 @@ package io.spotline.coordinator;
 import io.spotline.coordinator.leader.LeaderContext;
 import io.spotline.coordinator.leader.LeaderService;
 import io.spotline.coordinator.leader.LeadershipMonitor;
+import io.spotline.coordinator.leader.StoreHandover;
 import io.spotline.coordinator.leader.WorkerEndpoint;
+import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.coordinator.replication.LeaderWatcher;
 import io.spotline.coordinator.replication.MemberSupervisor;
+import io.spotline.coordinator.replication.PeerHttpClient;
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.coordinator.replication.RaftSettings;
 import io.spotline.coordinator.rest.CoordinatorView;
@@ -93,7 +97,8 @@ public final class Coordinator implements AutoCloseable {
 
     /** Like {@link #recoverGroup(String)}, with the caller's store client. */
     public static int recoverGroup(String storeUri, ObjectStore store) throws IOException {
-        return new GroupRegistry(store, createLayout(storeUri)).recoverGroup();
+        StoreLayout layout = createLayout(storeUri);
+        return new GroupRegistry(new ClusterStore(store, layout), layout).recoverGroup();
     }
 
     private static StoreLayout createLayout(String storeUri) {
@@ -102,11 +107,14 @@ public final class Coordinator implements AutoCloseable {
 
     private synchronized void startComponents(
             CoordinatorConfig config, CoordinatorEnvironment environment) throws IOException {
-        ObjectStore store = addResource(environment.store());
+        addResource(environment.store());
         Credentials credentials = Credentials.loadBundle(config.credentialsPath());
         StoreLayout layout = createLayout(config.storeUri());
+        ClusterStore store = new ClusterStore(environment.store(), layout);
         GroupRegistry registry = new GroupRegistry(store, layout);
         DataDirectory dataDirectory = addResource(new DataDirectory(config.dataDirectory()));
+        ClusterClock clock = new ClusterClock(environment.systemClock(), dataDirectory);
+        PeerHttpClient peerClient = addResource(new PeerHttpClient(credentials));
         JarRepository jars =
                 new JarRepository(store, layout, dataDirectory.createTemporaryDirectory());
         LeadershipMonitor leadership =
@@ -121,7 +129,8 @@ public final class Coordinator implements AutoCloseable {
                                 config.workerTimeout(),
                                 config.autoscaling(),
                                 environment.cleanupDelays(),
-                                environment.systemClock()));
+                                clock,
+                                new StoreHandover(peerClient)));
         RaftSettings raftSettings =
                 new RaftSettings(
                         config.address(),
@@ -134,9 +143,11 @@ public final class Coordinator implements AutoCloseable {
                         config.groupAddresses(),
                         dataDirectory,
                         registry,
+                        clock,
+                        peerClient,
                         leadership::signalChange);
         memberSupplier = supervisor::findMember;
-        CoordinatorView view = new View(config.address(), supervisor, leadership);
+        CoordinatorView view = new View(config.address(), supervisor, leadership, registry);
         WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader);
         addResource(new RestServer(config.address(), credentials, view, jars));
         startWorkerServer(config, credentials, workerEndpoint);
@@ -235,7 +246,10 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private record View(
-            CoordinatorAddress address, MemberSupervisor supervisor, LeadershipMonitor leadership)
+            CoordinatorAddress address,
+            MemberSupervisor supervisor,
+            LeadershipMonitor leadership,
+            GroupRegistry registry)
             implements CoordinatorView {
         @Override
         public Optional<LeaderService> findLeaderService() {
@@ -260,6 +274,11 @@ public final class Coordinator implements AutoCloseable {
                     .build();
         }
 
+        @Override
+        public void probeStore() throws IOException {
+            registry.probeStore();
+        }
+
         private String getRole(Optional<RaftMember> member) {
             if (member.filter(RaftMember::hasJoined).isEmpty()) {
                 return "joining";
@@ -267,7 +286,11 @@ public final class Coordinator implements AutoCloseable {
             if (!supervisor.isHealthy()) {
                 return "unhealthy";
             }
-            return findLeaderService().isPresent() ? "leader" : "follower";
+            if (findLeaderService().isPresent()) {
+                return "leader";
+            }
+            // A restarted member counts toward the quorum only once it is in touch with a leader.
+            return member.orElseThrow().hasProgressed() ? "follower" : "joining";
         }
     }
 }

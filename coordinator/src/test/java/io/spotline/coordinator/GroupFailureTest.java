@@ -119,7 +119,8 @@ class GroupFailureTest {
     }
 
     private DecisionLog createDecisionLog() {
-        return new DecisionLog(group.store.createClient(), new StoreLayout(group.getStoreUri()));
+        return new DecisionLog(
+                group.store.createClient(leader), new StoreLayout(group.getStoreUri()));
     }
 
     @Test

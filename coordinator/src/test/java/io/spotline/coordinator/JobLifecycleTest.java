@@ -9,10 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.transport.MessageCodec;
+import io.spotline.scheduler.ClusterScheduler;
+import io.spotline.scheduler.Scheduler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An accepted job, from the reservation of its output to the publication. */
@@ -107,5 +113,57 @@ class JobLifecycleTest extends SingleMemberFixture {
                 assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
             }
         }
+    }
+
+    @Test
+    void publishesNoOutputAgainThatAUserHasMoved() throws Exception {
+        group.cleanupDelays = List.of(Duration.ofHours(1));
+        group.stopMember(0);
+        group.startAllMembers();
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        group.stopMember(0);
+        Files.move(directory.resolve("output"), directory.resolve("moved"));
+
+        group.cleanupDelays = List.of(Duration.ZERO);
+        group.startAllMembers();
+        waitUntil(
+                "the attempts are deleted",
+                () ->
+                        Stream.of(directory.toFile().list())
+                                .noneMatch(name -> name.startsWith(".spotline-")));
+
+        assertThat(directory.resolve("output")).doesNotExist();
+        assertThat(directory.resolve("moved/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void listsAllJobsAtOneInstantOfTheScheduler() throws Exception {
+        for (int index = 0; index < 20; index++) {
+            group.submitJob("output-" + index);
+        }
+        Set<Object> reportTimesMicros = ConcurrentHashMap.newKeySet();
+        group.schedulerFactory =
+                config -> {
+                    Scheduler scheduler = new ClusterScheduler(config);
+                    return (Scheduler)
+                            Proxy.newProxyInstance(
+                                    getClass().getClassLoader(),
+                                    new Class<?>[] {Scheduler.class},
+                                    (_, method, arguments) -> {
+                                        if (method.getName().equals("createJobReport")) {
+                                            reportTimesMicros.add(arguments[1]);
+                                        }
+                                        return method.invoke(scheduler, arguments);
+                                    });
+                };
+        group.stopMember(0);
+        group.startAllMembers();
+
+        assertThat(group.listJobIds()).hasSize(20);
+        assertThat(reportTimesMicros).hasSize(1);
     }
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -221,10 +220,19 @@ class MemberRepairTest {
     }
 
     private static boolean isEmptyFragment(LogEntryProto entry) {
-        CommandFragment fragment = CommandFragment.newBuilder().setTerm(entry.getTerm()).build();
-        return Arrays.equals(
-                entry.getStateMachineLogEntry().getLogData().toByteArray(),
-                StoredFormat.encodeMessage(fragment));
+        try {
+            return entry.hasStateMachineLogEntry()
+                    && StoredFormat.decodeMessage(
+                                    entry.getStateMachineLogEntry().getLogData().toByteArray(),
+                                    CommandFragment.parser(),
+                                    "entry")
+                            .toBuilder()
+                            .clearTimeMicros()
+                            .build()
+                            .equals(CommandFragment.newBuilder().setTerm(entry.getTerm()).build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void assertRejoinsWithoutRecovery() throws Exception {

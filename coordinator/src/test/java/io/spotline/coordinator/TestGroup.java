@@ -39,6 +39,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,7 +61,7 @@ public final class TestGroup implements AutoCloseable {
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
     volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
-    volatile Duration clockOffset = Duration.ZERO;
+    final Map<Integer, Duration> clockOffsetsByIndex = new ConcurrentHashMap<>();
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
@@ -105,11 +107,15 @@ public final class TestGroup implements AutoCloseable {
                 Coordinator.start(
                         memberConfig,
                         new CoordinatorEnvironment(
-                                store.createClient(),
+                                store.createClient(index),
                                 config -> schedulerFactory.apply(config),
                                 snapshotInterval,
                                 cleanupDelays,
-                                () -> Instant.now().plus(clockOffset)));
+                                () ->
+                                        Instant.now()
+                                                .plus(
+                                                        clockOffsetsByIndex.getOrDefault(
+                                                                index, Duration.ZERO))));
     }
 
     void startAllMembers() throws Exception {
@@ -173,10 +179,12 @@ public final class TestGroup implements AutoCloseable {
     }
 
     CoordinatorStatus getHealth(int index) throws Exception {
-        return parseReply(
-                        sendRequest(index, "GET", "/health", new byte[0], ""),
-                        CoordinatorStatus.newBuilder())
-                .build();
+        HttpResponse<String> reply = sendRequest(index, "GET", "/health", new byte[0], "");
+        CoordinatorStatus.Builder status = CoordinatorStatus.newBuilder();
+        JsonFormat.parser().merge(reply.body(), status);
+        boolean isReady = List.of("leader", "follower").contains(status.getRole());
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(isReady ? 200 : 503);
+        return status.build();
     }
 
     HttpResponse<String> sendRequest(

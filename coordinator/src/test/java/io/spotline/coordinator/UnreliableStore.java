@@ -12,24 +12,33 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class UnreliableStore {
     volatile boolean isDown;
     volatile boolean refusesConditionalWrites;
+    volatile boolean ignoresConditions;
+    volatile int cutOffMemberIndex = -1;
 
     /** The number of conditional writes that are applied and then reported as failed. */
     final AtomicInteger lostReplyCount = new AtomicInteger();
 
-    ObjectStore createClient() {
+    ObjectStore createClient(int memberIndex) {
         ObjectStore store = ObjectStores.createDefault();
         return (ObjectStore)
                 Proxy.newProxyInstance(
                         getClass().getClassLoader(),
                         new Class<?>[] {ObjectStore.class},
-                        (_, method, arguments) -> invokeMethod(store, method, arguments));
+                        (_, method, arguments) ->
+                                invokeMethod(memberIndex, store, method, arguments));
     }
 
-    private Object invokeMethod(ObjectStore store, Method method, Object[] arguments)
+    private Object invokeMethod(
+            int memberIndex, ObjectStore store, Method method, Object[] arguments)
             throws Throwable {
         boolean isConditionalWrite = method.getName().equals("putIfAbsent");
-        if ((isDown && arguments != null) || (refusesConditionalWrites && isConditionalWrite)) {
+        if (((isDown || memberIndex == cutOffMemberIndex) && arguments != null)
+                || (refusesConditionalWrites && isConditionalWrite)) {
             throw new StoreUnavailableException(String.valueOf(arguments[0]), null);
+        }
+        if (isConditionalWrite && ignoresConditions) {
+            store.putBytes((String) arguments[0], (byte[]) arguments[1]);
+            return true;
         }
         Object result;
         try {

@@ -52,6 +52,16 @@ class TransferTest extends TestCluster {
     }
 
     @Test
+    void savesNoCheckpointInAnUnmountedStore() throws Exception {
+        Path hiddenJar = Files.move(getJarFile(), directory.resolve("hidden"));
+        assertThat(uploadPartition().getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
+        assertThat(directory.resolve("checkpoints")).doesNotExist();
+
+        Files.move(hiddenJar, getJarFile());
+        assertThat(uploadPartition().getOutcome()).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);
+    }
+
+    @Test
     void copiesWholeFile() throws Exception {
         TransferFinished copy = copyPartition(partition, source, target);
         assertThat(copy.getOutcome()).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);

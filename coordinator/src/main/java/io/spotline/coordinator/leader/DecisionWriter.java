@@ -187,9 +187,10 @@ final class DecisionWriter {
     }
 
     /**
-     * Sends one request to the store, and throws {@link FencedException} if the log has moved on.
+     * Checks that the store replies, and throws {@link FencedException} if the log has moved on.
      */
     void probeLog() throws IOException {
+        context.registry().verifyIdentity();
         long number = attemptedNumber;
         if (log.containsEntry(number + 1) && number > 0 && number == attemptedNumber) {
             throw new FencedException(number + 1);

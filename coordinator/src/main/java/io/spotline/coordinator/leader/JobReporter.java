@@ -14,7 +14,14 @@ import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.PolicyKind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Creates reports and logs from the local state, which the caller has confirmed to be current. */
 final class JobReporter {
@@ -43,15 +50,57 @@ final class JobReporter {
      */
     Optional<JobReport> findLoggedReport(long jobId) throws IOException, InterruptedException {
         Optional<JobMetadata> job = leader.getState().findJob(jobId);
-        if (job.isEmpty() || !awaitLogged(job.get().records().getFirst().getSequence())) {
+        if (job.isEmpty() || !awaitLogged(job.get().getSubmissionSequence())) {
             return Optional.empty();
         }
         JobReport report = createReport(job.get());
-        long decisionSequence =
-                leader.getState().findJob(jobId).map(JobMetadata::getDecisionSequence).orElse(0L);
-        if (awaitLogged(decisionSequence)) {
-            return Optional.of(report);
+        return Optional.of(
+                awaitLogged(getDecisionSequence(jobId)) ? report : markStalled(jobId, report));
+    }
+
+    /**
+     * Returns what {@link #findLoggedReport} would for each job, without the stages and the
+     * history. It takes one scheduler query, because each query waits for a scheduling pass over
+     * all jobs.
+     */
+    List<JobReport> listLoggedSummaries() throws IOException, InterruptedException {
+        List<JobMetadata> jobs = leader.getState().getJobs();
+        awaitLogged(jobs.stream().mapToLong(JobMetadata::getSubmissionSequence).max().orElse(0));
+        long loggedSequence = leader.getDecisions().getLoggedSequence();
+        List<JobMetadata> loggedJobs =
+                jobs.stream().filter(job -> job.getSubmissionSequence() <= loggedSequence).toList();
+        Map<Long, JobReport> liveReportsByJobId = queryLiveReports(loggedJobs);
+        Map<Long, JobReport> reportsByJobId = new LinkedHashMap<>();
+        for (JobMetadata job : loggedJobs) {
+            reportsByJobId.put(job.getJobId(), completeReport(job, liveReportsByJobId));
         }
+        Map<Long, Long> decisionSequencesByJobId =
+                reportsByJobId.keySet().stream()
+                        .collect(Collectors.toMap(jobId -> jobId, this::getDecisionSequence));
+        awaitLogged(decisionSequencesByJobId.values().stream().reduce(0L, Math::max));
+        List<JobReport> summaries = new ArrayList<>();
+        reportsByJobId.forEach(
+                (jobId, report) -> {
+                    boolean isLogged =
+                            decisionSequencesByJobId.getOrDefault(jobId, 0L)
+                                    <= leader.getDecisions().getLoggedSequence();
+                    summaries.add(
+                            (isLogged ? report : markStalled(jobId, report))
+                                    .toBuilder()
+                                            .clearStages()
+                                            .clearDecisions()
+                                            .clearTimeline()
+                                            .build());
+                });
+        return summaries;
+    }
+
+    private long getDecisionSequence(long jobId) {
+        return leader.getState().findJob(jobId).map(JobMetadata::getDecisionSequence).orElse(0L);
+    }
+
+    /** Hides the commit or the end of a job, which is not in the decision log yet. */
+    private JobReport markStalled(long jobId, JobReport report) {
         JobReport.Builder stalled =
                 report.toBuilder()
                         .setState(JobStates.STALLED)
@@ -60,7 +109,7 @@ final class JobReporter {
         leader.getState()
                 .findJob(jobId)
                 .ifPresent(ended -> hideUnloggedCheckpoints(ended, stalled));
-        return Optional.of(stalled.build());
+        return stalled.build();
     }
 
     /** A final report lists every replicated checkpoint as saved. */
@@ -88,19 +137,43 @@ final class JobReporter {
     }
 
     JobReport createReport(JobMetadata job) throws IOException, InterruptedException {
+        return completeReport(job, queryLiveReports(List.of(job)));
+    }
+
+    private Map<Long, JobReport> queryLiveReports(List<JobMetadata> jobs)
+            throws IOException, InterruptedException {
+        List<Long> jobIds =
+                jobs.stream().filter(job -> !job.isEnded()).map(JobMetadata::getJobId).toList();
+        if (jobIds.isEmpty()) {
+            return Map.of();
+        }
+        return leader.queryScheduler(
+                (scheduler, nowMicros) -> {
+                    Map<Long, JobReport> reportsByJobId = new HashMap<>();
+                    for (long jobId : jobIds) {
+                        scheduler
+                                .createJobReport(jobId, nowMicros)
+                                .ifPresent(report -> reportsByJobId.put(jobId, report));
+                    }
+                    return reportsByJobId;
+                },
+                Map.of());
+    }
+
+    /** Combines the scheduler's report of a job with the job's replicated records. */
+    private JobReport completeReport(
+            JobMetadata queriedJob, Map<Long, JobReport> liveReportsByJobId) {
+        long jobId = queriedJob.getJobId();
+        // The job may have ended during the query.
+        JobMetadata job = leader.getState().findJob(jobId).orElse(queriedJob);
         Optional<MetadataRecord> end = job.findRecord(RecordCase.JOB_ENDED);
         if (end.isPresent()) {
             return end.get().getJobEnded();
         }
-        long jobId = job.getJobId();
-        Optional<JobReport> liveReport =
-                leader.queryScheduler(
-                        (scheduler, nowMicros) -> scheduler.createJobReport(jobId, nowMicros),
-                        Optional.empty());
-        if (!leader.getState().isJobUnfinished(jobId)) {
-            return createReport(jobId);
-        }
-        JobReport.Builder report = liveReport.orElseGet(() -> createStoredReport(job)).toBuilder();
+        JobReport.Builder report =
+                Objects.requireNonNullElseGet(
+                        liveReportsByJobId.get(jobId), () -> createStoredReport(job))
+                        .toBuilder();
         Optional<String> stallReason = leader.getFinisher().findPublicationProblem(jobId);
         if (!leader.isStoreReachable()) {
             stallReason = Optional.of(STORE_STALL_REASON);

@@ -64,8 +64,7 @@ final class Leader {
         this.member = member;
         this.workerEndpoint = workerEndpoint;
         this.failureListener = failureListener;
-        clock = new LeaderClock(context.systemClock().instant());
-        clock.advancePastRecords(member.getState());
+        clock = new LeaderClock(context.clusterClock());
         appender = new RecordAppender(member, term, clock);
         decisions = new DecisionWriter(context, member, appender);
         storeProbe = new StoreProbe(decisions);
@@ -80,13 +79,17 @@ final class Leader {
         startTask(this::runDecisionWriter);
         startTask(decisions::runDeferredFlushes);
         startTask(storeProbe::runRequests);
+        startTask(() -> context.handover().monitorStore(member, storeProbe));
         startTask(() -> storeProbe.runMonitor(this::handleStoreReachability));
     }
 
     private void runDecisionWriter() throws IOException, InterruptedException {
+        long leaderEpoch = decisions.startTenure();
+        // The start of a tenure may have restored records from the decision log.
+        clock.continuePreviousClock(getState());
         SchedulerConfig config =
                 new SchedulerConfig(
-                        decisions.startTenure(),
+                        leaderEpoch,
                         context.minWorkerCount(),
                         // Workers leave a silent leader after their own timeout, normally the same.
                         TimeUnit.MICROSECONDS.convert(context.workerTimeout()) * 5 / 4,
@@ -112,6 +115,7 @@ final class Leader {
             return;
         }
         LOG.info("member {} leads with epoch {}", member.getMemberId(), newLoop.getLeaderEpoch());
+        member.setLeaderClock(clock::getNowMicros);
         loop = newLoop;
         if (!storeProbe.isReachable()) {
             handleStoreReachability(false);
@@ -161,10 +165,7 @@ final class Leader {
 
     private synchronized void handleCommit(List<StateRecord> records) {
         SchedulerLoop currentLoop = loop;
-        if (currentLoop == null) {
-            // The start of a tenure may restore records from the decision log.
-            clock.advancePastRecords(getState());
-        } else if (!records.isEmpty()) {
+        if (currentLoop != null && !records.isEmpty()) {
             currentLoop.postRecords(records);
             finisher.handleRecords(records);
             notifyAll();
@@ -272,6 +273,7 @@ final class Leader {
     void close() throws InterruptedException {
         synchronized (this) {
             isClosed = true;
+            member.setLeaderClock(() -> 0);
             workerEndpoint.setLoop(null);
             if (schedulerThread != null) {
                 schedulerThread.interrupt();

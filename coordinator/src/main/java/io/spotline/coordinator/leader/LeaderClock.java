@@ -1,28 +1,37 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.protocol.message.MetadataRecord;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
 
 /** Microseconds since the Unix epoch that ignore steps of the system clock during a tenure. */
 final class LeaderClock {
+    private final ClusterClock clusterClock;
     private final long startNanos = System.nanoTime();
     private volatile long startMicros;
 
-    LeaderClock(Instant systemTime) {
-        startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, systemTime);
+    LeaderClock(ClusterClock clusterClock) {
+        this.clusterClock = clusterClock;
+        startMicros = clusterClock.getSystemMicros();
     }
 
-    /** Keeps unfinished jobs' durations positive if an earlier leader's clock was ahead. */
-    synchronized void advancePastRecords(MetadataState state) {
-        long latestRecordMicros =
+    /**
+     * Continues the previous leader's clock if {@code state} has unfinished jobs, whose durations
+     * would otherwise include the difference between two system clocks. Call it once, before the
+     * first record of the tenure.
+     */
+    synchronized void continuePreviousClock(MetadataState state) {
+        OptionalLong latestRecordMicros =
                 state.getJobs().stream()
                         .filter(job -> !job.isEnded())
                         .mapToLong(job -> job.records().getLast().getRecord().getTimeMicros())
-                        .max()
-                        .orElse(0);
-        startMicros += Math.max(0, latestRecordMicros - getNowMicros());
+                        .max();
+        if (latestRecordMicros.isPresent()) {
+            startMicros +=
+                    Math.max(latestRecordMicros.getAsLong(), clusterClock.estimateLeaderMicros())
+                            - getNowMicros();
+        }
     }
 
     long getNowMicros() {

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.coordinator.submission.SubmissionPlanner;
 import io.spotline.scheduler.AutoscalingConfig;
@@ -8,7 +9,6 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.ObjectStore;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Function;
 
@@ -28,7 +28,8 @@ public record LeaderContext(
         Duration workerTimeout,
         AutoscalingConfig autoscaling,
         List<Duration> cleanupDelays,
-        InstantSource systemClock) {
+        ClusterClock clusterClock,
+        StoreHandover handover) {
     public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
             List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));
 }

@@ -162,18 +162,7 @@ public final class LeaderService {
 
     public JobList listJobs() throws IOException, InterruptedException {
         confirmState();
-        JobList.Builder list = JobList.newBuilder();
-        for (JobMetadata job : state.getJobs()) {
-            reporter.findLoggedReport(job.getJobId())
-                    .ifPresent(
-                            report ->
-                                    list.addJobs(
-                                            report.toBuilder()
-                                                    .clearStages()
-                                                    .clearDecisions()
-                                                    .clearTimeline()));
-        }
-        return list.build();
+        return JobList.newBuilder().addAllJobs(reporter.listLoggedSummaries()).build();
     }
 
     public JobLog getJobLog(long jobId) throws IOException, InterruptedException {

@@ -13,6 +13,10 @@ public record JobMetadata(List<StateRecord> records) {
         return records.getFirst().getRecord();
     }
 
+    public long getSubmissionSequence() {
+        return records.getFirst().getSequence();
+    }
+
     public long getJobId() {
         return getSubmission().getJobId();
     }

@@ -15,6 +15,15 @@ public record StoreLayout(String storeUri) {
         return getUri("groups/" + groupEpoch + "/" + name);
     }
 
+    public String getDescriptorUri(int groupEpoch) {
+        return getGroupObjectUri(groupEpoch, "descriptor");
+    }
+
+    /** Returns the object on which coordinators test conditional writes. */
+    public String getProbeUri() {
+        return getGroupObjectUri(0, "probe");
+    }
+
     public String getJarsUri() {
         return getUri("jars/");
     }

@@ -2,6 +2,7 @@ package io.spotline.coordinator.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -11,7 +12,9 @@ import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.ObjectNotFoundException;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageException;
+import io.spotline.storage.StoreAccessDeniedException;
+import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -26,14 +29,15 @@ import org.apache.ratis.protocol.RaftPeer;
  * descriptor, and one initial member id per address that only one disk can ever claim.
  */
 public final class GroupRegistry {
-    private final ObjectStore store;
+    private final ClusterStore store;
     private final StoreLayout layout;
     private final DecisionLog decisionLog;
     private byte[] claimToken = createClaimToken();
     private long lastEntryNumber;
     private int groupEpoch;
+    private volatile boolean hasConditionalWrites;
 
-    public GroupRegistry(ObjectStore store, StoreLayout layout) {
+    public GroupRegistry(ClusterStore store, StoreLayout layout) {
         this.store = store;
         this.layout = layout;
         decisionLog = new DecisionLog(store, layout);
@@ -41,10 +45,13 @@ public final class GroupRegistry {
 
     /** Fences the current group and returns the epoch of the next one. */
     public int recoverGroup() throws IOException {
-        if (findGroup(0).isEmpty()) {
-            throw new UnusableStateException(
-                    "no coordinator has ever used storeUri=" + layout.storeUri());
-        }
+        verifyGroup(
+                findGroup(0)
+                        .orElseThrow(
+                                () ->
+                                        new UnusableStateException(
+                                                "no coordinator has ever used storeUri="
+                                                        + layout.storeUri())));
         return decisionLog.fenceGroup(Integer.MAX_VALUE);
     }
 
@@ -54,13 +61,64 @@ public final class GroupRegistry {
         decisionLog.fenceGroup(group.getGroupEpoch());
     }
 
-    /** Throws {@link UnusableStateException} unless {@code group} was created in this store. */
+    /**
+     * Throws {@link UnusableStateException} unless {@code group} was created in this store, and the
+     * store can fence it. After the first success, a store without the group is unavailable
+     * instead.
+     */
     public void verifyGroup(GroupDescriptor group) throws IOException {
         if (!findGroup(group.getGroupEpoch()).equals(Optional.of(group))) {
+            store.verifyIdentity();
             throw new UnusableStateException(
-                    "the data directory belongs to group %s, which storeUri=%s does not know; correct the store URI or use an empty data directory"
+                    "the data directory belongs to group %s, which storeUri=%s does not know; mount the store, correct its URI or use an empty data directory"
                             .formatted(group.getGroupId(), layout.storeUri()));
         }
+        store.setIdentity(group);
+        requireConditionalWrites();
+    }
+
+    /** Throws unless the store replies and has the identity of this coordinator's cluster. */
+    public void verifyIdentity() throws IOException {
+        store.verifyIdentity();
+    }
+
+    /** Throws unless this coordinator can read from and write to its cluster's store. */
+    public void probeStore() throws IOException {
+        if (!store.hasIdentity()) {
+            throw new StoreUnavailableException(layout.storeUri(), null);
+        }
+        store.putIfAbsent(layout.getProbeUri(), createClaimToken());
+    }
+
+    /** Of two conditional writes of one object with different content, one at most may succeed. */
+    private void requireConditionalWrites() throws IOException {
+        if (hasConditionalWrites) {
+            return;
+        }
+        String uri = layout.getProbeUri();
+        String problem;
+        try {
+            boolean isFirstWriteApplied = store.putIfAbsent(uri, createClaimToken());
+            hasConditionalWrites =
+                    !isFirstWriteApplied || !store.putIfAbsent(uri, createClaimToken());
+            problem = "it overwrote " + uri;
+        } catch (StoreUnavailableException
+                | StoreAccessDeniedException
+                | ObjectNotFoundException e) {
+            throw e;
+        } catch (StorageException e) {
+            problem = String.valueOf(e.getMessage());
+        }
+        if (!hasConditionalWrites) {
+            throw new UnusableStateException(
+                    "storeUri=%s does not support PUT with If-None-Match, which protects acknowledged jobs and outputs from a former leader: %s"
+                            .formatted(layout.storeUri(), problem));
+        }
+    }
+
+    /** Returns whether no group has ever been created in the store. */
+    boolean isStoreEmpty() throws IOException {
+        return findGroup(0).isEmpty();
     }
 
     /** Returns the group epoch of the last decision. */
@@ -81,10 +139,14 @@ public final class GroupRegistry {
                         .setGroupId(UUID.randomUUID().toString())
                         .addAllAddresses(addresses)
                         .build();
-        String uri = layout.getGroupObjectUri(proposal.getGroupEpoch(), "descriptor");
-        return store.putIfAbsent(uri, StoredFormat.encodeMessage(proposal))
-                ? proposal
-                : readGroup(uri);
+        requireConditionalWrites();
+        String uri = layout.getDescriptorUri(proposal.getGroupEpoch());
+        GroupDescriptor group =
+                store.putIfAbsent(uri, StoredFormat.encodeMessage(proposal))
+                        ? proposal
+                        : readGroup(uri);
+        store.setIdentity(group);
+        return group;
     }
 
     /** Returns the initial member id of {@code address}, unless it was returned before. */
@@ -106,7 +168,7 @@ public final class GroupRegistry {
 
     private Optional<GroupDescriptor> findGroup(int epoch) throws IOException {
         try {
-            return Optional.of(readGroup(layout.getGroupObjectUri(epoch, "descriptor")));
+            return Optional.of(readGroup(layout.getDescriptorUri(epoch)));
         } catch (ObjectNotFoundException e) {
             return Optional.empty();
         }

@@ -1,8 +1,5 @@
 package io.spotline.coordinator.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.util.JsonFormat;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.GroupClient.LeaderView;
 import io.spotline.protocol.CoordinatorAddress;
@@ -12,10 +9,6 @@ import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
-    private static final Duration ROLE_TIMEOUT = Duration.ofSeconds(1);
 
     @FunctionalInterface
     private interface Step {
@@ -51,6 +43,7 @@ public final class MemberSupervisor {
     private final List<String> addresses;
     private final DataDirectory dataDirectory;
     private final GroupRegistry registry;
+    private final ClusterClock clock;
     private final Runnable roleListener;
     private final RepairPolicy repairPolicy;
     private final PeerHttpClient peerClient;
@@ -75,7 +68,10 @@ public final class MemberSupervisor {
             List<CoordinatorAddress> groupAddresses,
             DataDirectory dataDirectory,
             GroupRegistry registry,
+            ClusterClock clock,
+            PeerHttpClient peerClient,
             Runnable roleListener) {
+        this.clock = clock;
         this.settings = settings;
         this.addresses = groupAddresses.stream().map(Object::toString).sorted().toList();
         this.dataDirectory = dataDirectory;
@@ -83,7 +79,7 @@ public final class MemberSupervisor {
         this.roleListener = roleListener;
         repairPolicy =
                 new RepairPolicy(settings.electionTimeout(), addresses.size(), System::nanoTime);
-        peerClient = new PeerHttpClient(settings.credentials());
+        this.peerClient = peerClient;
     }
 
     public Optional<RaftMember> findMember() {
@@ -102,10 +98,11 @@ public final class MemberSupervisor {
 
     /** Runs until {@link #requestStop}, or throws an error that the operator must correct. */
     public void superviseMember() throws IOException, InterruptedException {
-        try (peerClient) {
+        try {
             do {
                 runStep(this::checkMember);
                 runStep(this::repairMember);
+                runStep(clock::saveOffset);
             } while (!stopSignal.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         } finally {
             stopMember();
@@ -182,6 +179,11 @@ public final class MemberSupervisor {
         }
         GroupDescriptor group = groupToJoin;
         if (group == null || group.getGroupEpoch() != registry.readGroupEpoch()) {
+            if (isStoreUnmounted()) {
+                logProblem(
+                        "the store lacks the group of the other coordinators; mount it or correct its URI");
+                return;
+            }
             group = registry.openGroup(addresses);
             if (!group.getAddressesList().equals(addresses)) {
                 throw createAddressMismatch("the store", group);
@@ -236,6 +238,7 @@ public final class MemberSupervisor {
                             settings,
                             dataDirectory,
                             option,
+                            clock,
                             roleListener,
                             repairPolicy::recordProgress);
         } catch (IOException e) {
@@ -303,7 +306,11 @@ public final class MemberSupervisor {
             return;
         }
         if (hasFreeSpace()) {
-            switch (repairPolicy.selectRepair(group.getGroupEpoch(), readPeerRoles(group))) {
+            List<String> peerRoles =
+                    readPeerStatuses(group.getAddressesList()).stream()
+                            .map(CoordinatorStatus::getRole)
+                            .toList();
+            switch (repairPolicy.selectRepair(group.getGroupEpoch(), peerRoles)) {
                 case NONE -> {}
                 case RESTART_SERVER -> {
                     logProblem("this member applies no new entries; restarting its Raft server");
@@ -329,25 +336,26 @@ public final class MemberSupervisor {
     }
 
     /** Uses the REST API, which also replies while a coordinator has no Raft server. */
-    private List<String> readPeerRoles(GroupDescriptor group) throws IOException {
-        List<String> roles = new ArrayList<>();
-        for (CoordinatorAddress address : GroupRegistry.parseAddresses(group)) {
-            if (address.equals(settings.address())) {
-                continue;
-            }
-            URI uri = URI.create(address.getApiUrl() + "/health");
-            Optional<HttpResponse<byte[]>> reply =
-                    peerClient.sendRequest(
-                            HttpRequest.newBuilder(uri).timeout(ROLE_TIMEOUT).build());
-            if (reply.isPresent() && reply.get().statusCode() == HttpURLConnection.HTTP_OK) {
-                CoordinatorStatus.Builder status = CoordinatorStatus.newBuilder();
-                JsonFormat.parser()
-                        .ignoringUnknownFields()
-                        .merge(new String(reply.get().body(), UTF_8), status);
-                roles.add(status.getRole());
+    private List<CoordinatorStatus> readPeerStatuses(List<String> groupAddresses)
+            throws IOException {
+        List<CoordinatorStatus> statuses = new ArrayList<>();
+        for (String address : groupAddresses) {
+            if (!address.equals(settings.address().toString())) {
+                peerClient
+                        .readStatus(CoordinatorAddress.parseAddress(address))
+                        .ifPresent(statuses::add);
             }
         }
-        return roles;
+        return statuses;
+    }
+
+    /** An unmounted store looks like a new one, but a peer that is a member has used it. */
+    private boolean isStoreUnmounted() throws IOException {
+        return registry.isStoreEmpty()
+                && readPeerStatuses(addresses).stream()
+                        .anyMatch(peer -> !peer.getCoordinatorId().isEmpty())
+                // The peer may have created the group since the first check.
+                && registry.isStoreEmpty();
     }
 
     private void checkGroup(GroupDescriptor group) throws IOException {

@@ -36,15 +36,24 @@ final class MetadataStateMachine extends BaseStateMachine {
     private final MetadataState state = new MetadataState();
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final ConfigurationCopy configurationCopy;
+    private final ClusterClock clock;
     private final Runnable roleListener;
+    private volatile long lastReplayedIndex = Long.MAX_VALUE;
     private ByteString partialCommand = ByteString.EMPTY;
     private volatile @Nullable IOException failure;
     private volatile boolean hasLogFailed;
 
     /** {@code roleListener} runs when this member may have gained or lost leadership. */
-    MetadataStateMachine(ConfigurationCopy configurationCopy, Runnable roleListener) {
+    MetadataStateMachine(
+            ConfigurationCopy configurationCopy, ClusterClock clock, Runnable roleListener) {
+        this.clock = clock;
         this.configurationCopy = configurationCopy;
         this.roleListener = roleListener;
+    }
+
+    /** Entries up to {@code index} were on the disk when this server started. */
+    void setLastReplayedIndex(long index) {
+        lastReplayedIndex = index;
     }
 
     MetadataState getState() {
@@ -141,6 +150,11 @@ final class MetadataStateMachine extends BaseStateMachine {
                     new NotLeaderException(
                             "a proposal of term %d was appended in term %d"
                                     .formatted(fragment.getTerm(), entry.getTerm())));
+        }
+        if (fragment.getTimeMicros() != 0 && entry.getIndex() > lastReplayedIndex) {
+            clock.recordNewEntry(state.getPosition().getTenureId(), fragment.getTimeMicros());
+        } else if (fragment.getTimeMicros() != 0) {
+            clock.recordReplayedEntry(fragment.getTimeMicros());
         }
         ByteString prefix = fragment.getFirst() ? ByteString.EMPTY : partialCommand;
         partialCommand = prefix.concat(fragment.getContent());

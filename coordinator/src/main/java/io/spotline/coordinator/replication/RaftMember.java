@@ -19,13 +19,16 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -49,6 +52,7 @@ public final class RaftMember implements AutoCloseable {
     private final AtomicLong nextCallId = new AtomicLong();
     private final Lock commitLock = new ReentrantLock(true);
     private volatile boolean hasProgressed;
+    private volatile LongSupplier leaderClock = () -> 0;
 
     /** {@code progressListener} runs when this member has applied a new entry as a voter. */
     RaftMember(
@@ -56,6 +60,7 @@ public final class RaftMember implements AutoCloseable {
             RaftSettings settings,
             DataDirectory dataDirectory,
             StartupOption startupOption,
+            ClusterClock clock,
             Runnable roleListener,
             Runnable progressListener)
             throws IOException {
@@ -66,7 +71,7 @@ public final class RaftMember implements AutoCloseable {
         ConfigurationCopy configurationCopy =
                 new ConfigurationCopy(dataDirectory.getLogDirectory(identity));
         configurationCopy.restoreRatisFile();
-        stateMachine = new MetadataStateMachine(configurationCopy, roleListener);
+        stateMachine = new MetadataStateMachine(configurationCopy, clock, roleListener);
         Path storageDirectory = dataDirectory.getRaftDirectory();
         RaftGroup group = GroupRegistry.createRaftGroup(identity);
         server =
@@ -87,6 +92,7 @@ public final class RaftMember implements AutoCloseable {
                     Objects.requireNonNullElse(
                             division.getRaftLog().getLastEntryTermIndex(),
                             stateMachine.getLastAppliedTermIndex());
+            stateMachine.setLastReplayedIndex(lastEntry.getIndex());
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException(
@@ -163,8 +169,13 @@ public final class RaftMember implements AutoCloseable {
     }
 
     /** Returns whether this server has applied a new entry as a voter since it started. */
-    boolean hasProgressed() {
+    public boolean hasProgressed() {
         return hasProgressed;
+    }
+
+    /** Sets the source of the time in new entries, in microseconds. 0 stands for no time. */
+    public void setLeaderClock(LongSupplier newLeaderClock) {
+        leaderClock = newLeaderClock;
     }
 
     public MetadataState getState() {
@@ -244,7 +255,9 @@ public final class RaftMember implements AutoCloseable {
     }
 
     private Message commitFragment(CommandFragment fragment) throws IOException {
-        byte[] entry = StoredFormat.encodeMessage(fragment);
+        byte[] entry =
+                StoredFormat.encodeMessage(
+                        fragment.toBuilder().setTimeMicros(leaderClock.getAsLong()).build());
         RaftClientRequest request =
                 RaftClientRequest.newBuilder()
                         .setClientId(clientId)
@@ -261,6 +274,23 @@ public final class RaftMember implements AutoCloseable {
                     () -> findLeaderTerm().equals(OptionalLong.of(fragment.getTerm())));
         } finally {
             commitLock.unlock();
+        }
+    }
+
+    /** Makes the member {@code memberId} the leader, or throws if it does not take over in time. */
+    public void transferLeadership(String memberId) throws IOException {
+        RaftClientReply reply =
+                server.transferLeadership(
+                        new TransferLeadershipRequest(
+                                clientId,
+                                division.getId(),
+                                division.getMemberId().getGroupId(),
+                                nextCallId.incrementAndGet(),
+                                RaftPeerId.valueOf(memberId),
+                                settings.electionTimeout().multipliedBy(4).toMillis()));
+        if (!reply.isSuccess()) {
+            throw new IOException(
+                    "member " + memberId + " did not take over", reply.getException());
         }
     }
 

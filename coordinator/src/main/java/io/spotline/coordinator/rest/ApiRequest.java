@@ -13,15 +13,34 @@ import io.spotline.protocol.Identifiers;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 
 /** Parses the parameters and the body of one request. */
-record ApiRequest(HttpExchange exchange, Map<String, String> rawPathParameters) {
+final class ApiRequest {
     static final String WAIT_PARAMETER = "wait_seconds";
     private static final int MAX_WAIT_SECONDS = 600;
+
+    private final HttpExchange exchange;
+    private final Map<String, String> rawPathParameters;
+    private int replyStatus = HttpURLConnection.HTTP_OK;
+
+    ApiRequest(HttpExchange exchange, Map<String, String> rawPathParameters) {
+        this.exchange = exchange;
+        this.rawPathParameters = rawPathParameters;
+    }
+
+    /** Returns the HTTP status of the reply if the handler does not throw. */
+    int getReplyStatus() {
+        return replyStatus;
+    }
+
+    void setReplyStatus(int status) {
+        replyStatus = status;
+    }
 
     String getPathParameter(String name) {
         return URI.create("/" + rawPathParameters.get(name)).getPath().substring(1);

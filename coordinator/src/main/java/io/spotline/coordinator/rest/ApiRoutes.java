@@ -25,6 +25,7 @@ import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -128,11 +129,20 @@ final class ApiRoutes {
                 statistics,
                 this::setStatistics);
         addJsonRoute(
+                "POST /v1/store-probe",
+                "Succeeds if this coordinator can write to the store.",
+                null,
+                Empty.getDescriptor(),
+                _ -> {
+                    coordinator.probeStore();
+                    return Empty.getDefaultInstance();
+                });
+        addJsonRoute(
                 "GET /health",
-                "Returns this coordinator's role.",
+                "Returns this coordinator's role, with status 503 unless it is leader or follower.",
                 null,
                 CoordinatorStatus.getDescriptor(),
-                _ -> coordinator.getStatus());
+                this::getHealth);
         routes.add(
                 new Route(
                         "GET",
@@ -189,6 +199,14 @@ final class ApiRoutes {
         return coordinator
                 .findLeaderService()
                 .orElseThrow(() -> new NotLeaderException("this coordinator does not lead"));
+    }
+
+    private Message getHealth(ApiRequest request) {
+        CoordinatorStatus status = coordinator.getStatus();
+        if (!List.of("leader", "follower").contains(status.getRole())) {
+            request.setReplyStatus(HttpURLConnection.HTTP_UNAVAILABLE);
+        }
+        return status;
     }
 
     private Message findJar(ApiRequest request) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package io.spotline.coordinator.rest;
 import io.spotline.coordinator.leader.LeaderService;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.CoordinatorStatus;
+import java.io.IOException;
 import java.util.Optional;
 
 /** What the API needs to know about the coordinator that serves it. */
@@ -14,4 +15,7 @@ public interface CoordinatorView {
     Optional<CoordinatorAddress> findOtherLeader();
 
     CoordinatorStatus getStatus();
+
+    /** Throws unless this coordinator can read from and write to the cluster's store. */
+    void probeStore() throws IOException;
 }

@@ -84,15 +84,13 @@ public final class RestServer implements AutoCloseable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
             Route route;
+            ApiRequest request;
             byte[] body;
             try {
                 route = selectRoute(exchange);
                 String rawPath = exchange.getRequestURI().getRawPath();
-                body =
-                        route.handler()
-                                .handleRequest(
-                                        new ApiRequest(
-                                                exchange, route.matchPath(rawPath).orElseThrow()));
+                request = new ApiRequest(exchange, route.matchPath(rawPath).orElseThrow());
+                body = route.handler().handleRequest(request);
             } catch (IOException | InterruptedException | RuntimeException e) {
                 Optional<HttpResponse<byte[]>> leaderReply =
                         classifyException(e) == ErrorCode.NOT_LEADER
@@ -106,7 +104,7 @@ public final class RestServer implements AutoCloseable {
                 }
                 return;
             }
-            sendReply(exchange, 200, route.responseType().mediaType(), body);
+            sendReply(exchange, request.getReplyStatus(), route.responseType().mediaType(), body);
         }
     }
 

@@ -10,7 +10,9 @@ import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
@@ -130,7 +132,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         services.store()
                 .callOnce(
                         store -> {
+                            requireMountedStore(store);
                             store.putFile(uri, partition.getPath());
+                            requireMountedStore(store);
                             return uri;
                         });
         // The file may have been damaged while the store delayed the upload.
@@ -183,9 +187,20 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         return services.store()
                 .callOnce(
                         store -> {
+                            requireMountedStore(store);
                             store.downloadFile(getCheckpointUri(transfer.getObjectId()), file);
                             return 0L;
                         });
+    }
+
+    /** A bare mount point accepts writes, but lacks the jar that the store keeps for the job. */
+    private void requireMountedStore(ObjectStore store) throws IOException {
+        String jarUri = job.getDefinition().getJarUri();
+        if (!StorageUris.isS3Uri(jarUri) && store.findObject(jarUri).isEmpty()) {
+            throw new StoreUnavailableException(
+                    jarUri,
+                    new IOException("the job's jar is absent; check that the store is mounted"));
+        }
     }
 
     private String getCheckpointUri(long objectId) {

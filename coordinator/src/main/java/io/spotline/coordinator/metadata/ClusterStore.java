@@ -1,0 +1,157 @@
+package io.spotline.coordinator.metadata;
+
+import io.spotline.protocol.message.GroupDescriptor;
+import io.spotline.storage.ListPage;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store that is unavailable while it lacks the cluster's identity, a group descriptor. The mount
+ * point of an unmounted directory would otherwise accept writes and report objects as absent. URIs
+ * outside the cluster's own directories are not checked. Thread-safe.
+ */
+public final class ClusterStore implements ObjectStore {
+
+    @FunctionalInterface
+    private interface Request<T> {
+        T sendRequest() throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface Update {
+        void sendUpdate() throws IOException;
+    }
+
+    private final ObjectStore store;
+    private final StoreLayout layout;
+    private volatile @Nullable GroupDescriptor identity;
+    private volatile @Nullable ObjectInfo verifiedVersion;
+
+    public ClusterStore(ObjectStore store, StoreLayout layout) {
+        this.store = store;
+        this.layout = layout;
+    }
+
+    /** Requires the descriptor of {@code group}, which is never deleted, from now on. */
+    public void setIdentity(GroupDescriptor group) {
+        identity = group;
+    }
+
+    public boolean hasIdentity() {
+        return identity != null;
+    }
+
+    /** Throws {@link StoreUnavailableException} if the identity is set and the store lacks it. */
+    public void verifyIdentity() throws IOException {
+        GroupDescriptor expected = identity;
+        if (expected == null) {
+            return;
+        }
+        String uri = layout.getDescriptorUri(expected.getGroupEpoch());
+        ObjectInfo version = store.findObject(uri).orElse(null);
+        if (version == null
+                || !(version.equals(verifiedVersion)
+                        || StoredFormat.decodeMessage(
+                                        store.readBytes(uri), GroupDescriptor.parser(), uri)
+                                .equals(expected))) {
+            throw new StoreUnavailableException(
+                    layout.storeUri(),
+                    new IOException(
+                            uri
+                                    + " is absent or belongs to another cluster; check that the store is mounted"));
+        }
+        verifiedVersion = version;
+    }
+
+    /** A directory can be unmounted during a request, so it is checked on both sides. */
+    private <T> T sendChecked(String uri, Request<T> request) throws IOException {
+        if (StorageUris.isS3Uri(uri) || !layout.overlapsUri(uri)) {
+            return request.sendRequest();
+        }
+        verifyIdentity();
+        try {
+            return request.sendRequest();
+        } finally {
+            verifyIdentity();
+        }
+    }
+
+    private void updateChecked(String uri, Update update) throws IOException {
+        sendChecked(
+                uri,
+                () -> {
+                    update.sendUpdate();
+                    return true;
+                });
+    }
+
+    @Override
+    public Optional<ObjectInfo> findObject(String uri) throws IOException {
+        return sendChecked(uri, () -> store.findObject(uri));
+    }
+
+    @Override
+    public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
+            throws IOException {
+        return sendChecked(prefix, () -> store.listPage(prefix, recursive, token));
+    }
+
+    /** A pinned version cannot be mistaken for another store's object. */
+    @Override
+    public InputStream openRange(ObjectInfo object, long startOffset, long endOffset)
+            throws IOException {
+        return store.openRange(object, startOffset, endOffset);
+    }
+
+    @Override
+    public void putBytes(String uri, byte[] content) throws IOException {
+        updateChecked(uri, () -> store.putBytes(uri, content));
+    }
+
+    @Override
+    public void putFile(String uri, Path file) throws IOException {
+        updateChecked(uri, () -> store.putFile(uri, file));
+    }
+
+    /** On S3, where each check costs a round trip, only these writes are checked. */
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+        if (StorageUris.isS3Uri(uri) && layout.overlapsUri(uri)) {
+            verifyIdentity();
+        }
+        return sendChecked(uri, () -> store.putIfAbsent(uri, content));
+    }
+
+    @Override
+    public void deleteObjects(Collection<String> uris) throws IOException {
+        store.deleteObjects(uris);
+    }
+
+    @Override
+    public void deleteVersion(ObjectInfo object) throws IOException {
+        store.deleteVersion(object);
+    }
+
+    @Override
+    public void deletePrefix(String directoryUri) throws IOException {
+        updateChecked(directoryUri, () -> store.deletePrefix(directoryUri));
+    }
+
+    @Override
+    public void abortUploads(String directoryUri) throws IOException {
+        store.abortUploads(directoryUri);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}
