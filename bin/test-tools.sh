@@ -8,7 +8,7 @@ readonly JDK_PACKAGE=openjdk-$REQUIRED_JAVA_VERSION-jdk-headless
 
 # Each entry is a program or a library, and its Debian package.
 readonly DEBIAN_TOOLS=(
-  git:git mvn:maven python3:python3 shellcheck:shellcheck mypy:mypy ip:iproute2
+  git:git mvn:maven python3:python3 shellcheck:shellcheck ip:iproute2
   bwa:bwa samtools:samtools bcftools:bcftools bgzip:tabix zstd:zstd bzip2:bzip2 xz:xz-utils
   chromium:chromium chromedriver:chromium-driver
   libisal.so.2:libisal2 faketime/libfaketimeMT.so.1:libfaketime
@@ -84,6 +84,14 @@ install_jdk() {
   install_debian_packages "$JDK_PACKAGE" || install_conda_package "openjdk=$REQUIRED_JAVA_VERSION"
 }
 
+# The arguments are the missing Debian packages. A missing JDK is reported too.
+exit_with_instructions() {
+  echo "bin/test: cannot install the missing tools. On Debian or Ubuntu, run as root:" >&2
+  echo "  apt-get update && apt-get install $*" >&2
+  export_java_home javac
+  exit 1
+}
+
 print_skipped_checks() {
   local message
   for message in "${skipped_checks[@]}"; do
@@ -99,10 +107,8 @@ install_test_tools() {
 
   mapfile -t packages < <(list_missing_packages)
   if ((${#packages[@]} > 0)) && ! install_debian_packages "${packages[@]}"; then
-    echo "bin/test: cannot install the missing tools. On Debian or Ubuntu, run as root:" >&2
-    echo "  apt-get update && apt-get install ${packages[*]}" >&2
-    export_java_home javac
-    exit 1
+    has_program mypy || packages+=(mypy)
+    exit_with_instructions "${packages[@]}"
   fi
   has_jdk || is_usable_jdk "$CONDA_DIRECTORY/lib/jvm" javac || install_jdk || true
   has_jdk || export JAVA_HOME=$CONDA_DIRECTORY/lib/jvm
@@ -112,6 +118,9 @@ install_test_tools() {
     exit 1
   fi
 
+  # Debian's mypy comes last because it is years older.
+  has_program mypy || install_conda_package mypy || install_python_package mypy ||
+    install_debian_packages mypy || exit_with_instructions mypy
   has_program ruff || install_conda_package ruff || install_python_package ruff ||
     skipped_checks+=("ruff is not on PATH, so Python files are only type-checked; run 'pipx install ruff'")
   has_program minio || install_conda_package minio-server ||

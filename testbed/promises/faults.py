@@ -160,11 +160,11 @@ class ProcessFaults:
         notice_seconds = self.generator.uniform(0.1, NOTICE_SECONDS)
         with self.reserve_resources(*workers), ThreadPoolExecutor() as executor:
             self.record_fault("worker_notice", workers, notice_seconds)
-            list(
-                executor.map(
-                    lambda worker: worker.stop_process(notice_seconds), workers
-                )
-            )
+            for future in [
+                executor.submit(worker.stop_process, notice_seconds)
+                for worker in workers
+            ]:
+                future.result()
             for worker in workers:
                 worker.start_process()
         self.sleep_randomly(1, 3)

@@ -7,7 +7,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 Json = dict[str, Any]
 
@@ -145,7 +145,7 @@ Event = (
     | TaskEvent
     | StoreRequest
 )
-EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}
+EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 E = TypeVar("E", bound=Event)
 
 

@@ -32,7 +32,7 @@ MANIFEST = "output/job/_manifest.json"
 
 
 def create_call(operation: str, time: float, state: str, **fields: object) -> Call:
-    report = {"job_id": JOB_ID, "name": "job", "state": state, **fields}
+    report = dict[str, object](job_id=JOB_ID, name="job", state=state) | fields
     return Call(operation, "job", "leader", time, time + 0.1, 200, reports=[report])
 
 

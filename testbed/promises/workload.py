@@ -90,11 +90,9 @@ class Workload:
         return dict(json.loads(self.requests_file.read_text()))
 
     def read_expected_files(self) -> dict[str, dict[str, str]]:
-        return (
-            json.loads(self.expected_file.read_text())
-            if self.expected_file.exists()
-            else {}
-        )
+        if not self.expected_file.exists():
+            return {}
+        return dict(json.loads(self.expected_file.read_text()))
 
     def create_files(self) -> None:
         self.input_directory.mkdir(parents=True)
