@@ -5,7 +5,8 @@ package io.spotline.api;
 public interface Job {
     /**
      * Adds the job's sources, operators and outputs to {@code pipeline}. Runs on the client and on
-     * every worker, and must define the same graph each time.
+     * every worker, and must define the same graph, with functions that capture the same values,
+     * each time. Otherwise the job fails.
      */
     void define(Pipeline pipeline);
 }

@@ -1,5 +1,6 @@
 package io.spotline.api;
 
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -9,6 +10,11 @@ import java.util.function.Function;
  * {@code ?}, {@code **}, {@code [a-z]} and <code>{a,b}</code> are wildcards. Matching files are
  * read in name order and decompressed if necessary. A glob without a match is refused at
  * submission.
+ *
+ * <p>The {@code read} methods add sources, which tasks read. The {@code load} methods return the
+ * content of small files, such as a sample sheet, to {@link Job#define} itself. The client reads
+ * those files once and stores them with the job, so every worker gets the same content. Together
+ * they may have 1 MiB before decompression.
  */
 public interface Pipeline {
     /** Returns the argument {@code name}; its absence refuses the submission. */
@@ -49,4 +55,22 @@ public interface Pipeline {
 
     /** Returns the numbers 0 to {@code count - 1}, spread over as many tasks as is practical. */
     Dataset<Long> range(long count);
+
+    /** Returns the lines that {@link #readText} would read. */
+    List<String> loadText(String glob);
+
+    /** Returns the records that {@link #readTsv} would read. */
+    <T extends Record> List<T> loadTsv(String glob, Class<T> type);
+
+    /** Returns the records that {@link #readTsvWithHeader} would read. */
+    <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type);
+
+    /** Returns the records that {@link #readCsv} would read. */
+    <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator);
+
+    /** Returns the records that {@link #read(String, InputFormat)} would read. */
+    <T> List<T> load(String glob, InputFormat<T> format);
+
+    /** Returns the bytes of the only file that matches {@code glob}, without decompression. */
+    byte[] loadBytes(String glob);
 }

@@ -1,7 +1,11 @@
 package io.spotline.execution;
 
 import io.spotline.api.Job;
+import io.spotline.execution.plan.DefinitionContext;
 import io.spotline.execution.plan.PlannedJob;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
@@ -13,8 +17,44 @@ import java.util.jar.JarFile;
 public final class JobLoader {
     private JobLoader() {}
 
-    /** Loads {@code className} from {@code jar} in a class loader of its own. */
+    /** Like {@link #loadJob(Path, String, Map, ObjectStore)}, with the default store. */
     public static LoadedJob loadJob(Path jar, String className, Map<String, String> arguments)
+            throws InvalidJobException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            return loadJob(jar, className, arguments, store);
+        }
+    }
+
+    /**
+     * Loads {@code className} from {@code jar} in a class loader of its own, for a submission.
+     *
+     * @param store holds the files that {@link Job#define} loads
+     */
+    public static LoadedJob loadJob(
+            Path jar, String className, Map<String, String> arguments, ObjectStore store)
+            throws InvalidJobException {
+        return loadJob(jar, className, new DefinitionContext.Client(arguments, store));
+    }
+
+    /**
+     * Loads a submitted job on a worker.
+     *
+     * @throws InvalidJobException also if the graph or a captured value differs from the submission
+     */
+    public static LoadedJob loadSubmittedJob(Path jar, JobStart start) throws InvalidJobException {
+        return loadJob(
+                jar, start.getDefinition().getClassName(), new DefinitionContext.Worker(start));
+    }
+
+    /** Plans a job that is already instantiated, to run it in this process. */
+    public static LoadedJob loadJob(Job job, Map<String, String> arguments)
+            throws InvalidJobException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            return planJob(job, new DefinitionContext.Local(arguments, store), () -> {});
+        }
+    }
+
+    private static LoadedJob loadJob(Path jar, String className, DefinitionContext context)
             throws InvalidJobException {
         JobClassLoader classLoader;
         try {
@@ -25,18 +65,11 @@ public final class JobLoader {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
         }
         try {
-            return planJob(
-                    createJob(classLoader, jar, className), arguments, classLoader::closeJar);
+            return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);
         } catch (InvalidJobException exception) {
             classLoader.closeJar();
             throw exception;
         }
-    }
-
-    /** Plans a job that is already instantiated. */
-    public static LoadedJob loadJob(Job job, Map<String, String> arguments)
-            throws InvalidJobException {
-        return planJob(job, arguments, () -> {});
     }
 
     private static Job createJob(ClassLoader classLoader, Path jar, String className)
@@ -62,11 +95,10 @@ public final class JobLoader {
         }
     }
 
-    private static LoadedJob planJob(
-            Job job, Map<String, String> arguments, Runnable releaseClasses)
+    private static LoadedJob planJob(Job job, DefinitionContext context, Runnable releaseClasses)
             throws InvalidJobException {
         try {
-            return PlannedJob.planJob(job, arguments, releaseClasses);
+            return PlannedJob.planJob(job, context, releaseClasses);
         } catch (Throwable cause) {
             String problem =
                     cause instanceof IllegalArgumentException && cause.getMessage() != null

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,16 +75,6 @@ class JobLoaderTest {
     }
 
     private Path createJar() throws IOException {
-        Path jar = directory.resolve("job.jar");
-        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> type : JobLoaderTest.class.getNestMembers()) {
-                String name = type.getName().replace('.', '/') + ".class";
-                output.putNextEntry(new JarEntry(name));
-                try (InputStream input = type.getClassLoader().getResourceAsStream(name)) {
-                    input.transferTo(output);
-                }
-            }
-        }
-        return jar;
+        return JobJars.createJar(directory, JobLoaderTest.class);
     }
 }

@@ -14,6 +14,8 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,12 +24,7 @@ import java.util.UUID;
 
 /** A planned job with its jar. Submitting it twice yields the same job. */
 public record JobSubmission(Path jar, SubmitRequest request) {
-    /**
-     * Builds the job's graph in this process, and resolves relative paths against the working
-     * directory.
-     *
-     * @throws CommandException if the jar, the class or the graph is invalid
-     */
+    /** Plans a job that loads its files, if any, from the default store. */
     public static JobSubmission planJob(
             Path jar,
             String className,
@@ -35,13 +32,33 @@ public record JobSubmission(Path jar, SubmitRequest request) {
             String output,
             JobOptions options)
             throws IOException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            return planJob(jar, className, arguments, output, options, store);
+        }
+    }
+
+    /**
+     * Builds the job's graph in this process, and resolves relative paths against the working
+     * directory.
+     *
+     * @param store holds the files that the job's definition loads
+     * @throws CommandException if the jar, the class or the graph is invalid
+     */
+    public static JobSubmission planJob(
+            Path jar,
+            String className,
+            Map<String, String> arguments,
+            String output,
+            JobOptions options,
+            ObjectStore store)
+            throws IOException {
         CommandException.checkLimit(
                 "the size of " + jar + " in bytes",
                 jar.toFile().length(),
                 SizeLimits.MAX_JAR_BYTES);
         Path workingDirectory = Path.of("").toAbsolutePath();
         StageGraph.Builder graph;
-        try (LoadedJob job = JobLoader.loadJob(jar, className, arguments)) {
+        try (LoadedJob job = JobLoader.loadJob(jar, className, arguments, store)) {
             graph = job.getStageGraph().toBuilder();
         } catch (InvalidJobException e) {
             throw new CommandException(ExitCode.REFUSED, String.valueOf(e.getMessage()));
@@ -73,6 +90,11 @@ public record JobSubmission(Path jar, SubmitRequest request) {
 
     public JobSubmission withIdempotencyKey(String key) {
         return new JobSubmission(jar, request.toBuilder().setIdempotencyKey(key).build());
+    }
+
+    public JobSubmission withVerifyDeterminism(boolean verifiesDeterminism) {
+        return new JobSubmission(
+                jar, request.toBuilder().setVerifyDeterminism(verifiesDeterminism).build());
     }
 
     /** Uploads the jar and submits the job. */

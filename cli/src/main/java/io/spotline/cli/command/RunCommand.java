@@ -14,6 +14,8 @@ import io.spotline.cli.option.TemporaryClusterOptions;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
 import io.spotline.testbed.trace.Trace;
@@ -62,12 +64,18 @@ final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        JobSubmission submission = submissionOptions.planJob();
+        JobSubmission submission;
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            submission = submissionOptions.planJob(store);
+        }
+        int minDefaultCount = submission.request().getVerifyDeterminism() ? 2 : 1;
         int count =
                 workerCount != null
                         ? workerCount
-                        : workerOptions.computeWorkerCount(
-                                Runtime.getRuntime().availableProcessors());
+                        : Math.max(
+                                minDefaultCount,
+                                workerOptions.computeWorkerCount(
+                                        Runtime.getRuntime().availableProcessors()));
         int minWorkerCount = submission.request().getOptions().getMinWorkerCount();
         if (minWorkerCount > count) {
             throw new IllegalArgumentException(

@@ -9,6 +9,7 @@ import io.spotline.cli.option.OutputOptions;
 import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.ObjectStore;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,8 +38,9 @@ final class SubmitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (ApiClient client = connection.createClient()) {
-            JobSubmission submission = submissionOptions.planJob();
+        try (ApiClient client = connection.createClient();
+                ObjectStore store = connection.createStore()) {
+            JobSubmission submission = submissionOptions.planJob(store);
             if (!idempotencyKey.isEmpty()) {
                 submission = submission.withIdempotencyKey(idempotencyKey);
             }

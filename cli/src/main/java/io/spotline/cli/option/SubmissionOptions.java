@@ -2,6 +2,7 @@ package io.spotline.cli.option;
 
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.message.JobOptions;
+import io.spotline.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -42,10 +43,17 @@ public final class SubmissionOptions {
             description = "The job stalls below this many workers. Default: the cluster's setting.")
     private int minWorkerCount;
 
+    @Option(
+            names = "--verify-determinism",
+            description =
+                    "Runs each task on two workers, and names the operator whose results differ.")
+    private boolean verifiesDeterminism;
+
     @Mixin private PolicyOption policyOption = new PolicyOption();
     @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
 
-    public JobSubmission planJob() throws IOException {
+    /** Plans the job, whose definition loads its files from {@code store}. */
+    public JobSubmission planJob(ObjectStore store) throws IOException {
         Map<String, String> allArguments = new LinkedHashMap<>(arguments);
         if (input != null && allArguments.put("input", input) != null) {
             throw new IllegalArgumentException("--input and --arg input=... exclude each other");
@@ -57,7 +65,8 @@ public final class SubmissionOptions {
                         .setMinWorkerCount(minWorkerCount)
                         .build();
         JobSubmission submission =
-                JobSubmission.planJob(jar, className, allArguments, output, options);
+                JobSubmission.planJob(jar, className, allArguments, output, options, store)
+                        .withVerifyDeterminism(verifiesDeterminism);
         return name == null ? submission : submission.withName(name);
     }
 }

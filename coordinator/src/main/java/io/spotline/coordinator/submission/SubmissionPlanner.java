@@ -1,6 +1,7 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.execution.plan.PinnedInputs;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.InputSplit;
@@ -65,6 +66,13 @@ public final class SubmissionPlanner {
         checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
         checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
         GraphValidator.validateGraph(request.getGraph());
+        SizeLimits.checkLimit(
+                "the size of graph.pinned_inputs in bytes",
+                request.getGraph().getPinnedInputsList().stream()
+                        .flatMap(input -> input.getFilesList().stream())
+                        .mapToLong(file -> file.getContent().size())
+                        .sum(),
+                PinnedInputs.MAX_BYTES);
         return JobSubmitted.newBuilder()
                 .setDefinition(
                         JobDefinition.newBuilder()
@@ -77,6 +85,7 @@ public final class SubmissionPlanner {
                                 .setClassName(request.getClassName())
                                 .putAllArguments(request.getArgumentsMap())
                                 .setFingerprint(request.getGraph().getFingerprint())
+                                .setVerifyDeterminism(request.getVerifyDeterminism())
                                 .setOutputUri(normalizeOutputUri(request.getOutputUri()))
                                 .setCheckpointUri(layout.getCheckpointUri(jobId)))
                 .setGraph(request.getGraph())

@@ -6,8 +6,10 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.Dataset;
+import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.codec.DataType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -101,6 +103,19 @@ final class Graph {
             throw new IllegalArgumentException("The job has no output; call writeText or writeTsv");
         }
         return nodes;
+    }
+
+    /** Returns the operators that lead to an output, in the order of their definition. */
+    List<OperatorFunctions> listOperatorFunctions() {
+        BitSet consumedIndexes = new BitSet();
+        List<OperatorFunctions> operators = new ArrayList<>();
+        for (Node node : nodes.reversed()) {
+            if (node.operation instanceof Operation.Write || consumedIndexes.get(node.nodeIndex)) {
+                node.parents.forEach(parent -> consumedIndexes.set(parent.nodeIndex));
+                operators.add(new OperatorFunctions(node.name, node.recordType, node.functions));
+            }
+        }
+        return operators.reversed();
     }
 
     String computeFingerprint() {

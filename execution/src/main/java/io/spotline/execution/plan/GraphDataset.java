@@ -60,24 +60,30 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public <R> Dataset<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
-        return addNarrow("map", resultType, NarrowOperators.<T, R>createMap(function));
+        return addNarrow("map", resultType, NarrowOperators.<T, R>createMap(function))
+                .addFunctions(function);
     }
 
     @Override
     public Dataset<T> filter(Predicate<? super T> predicate) {
-        return addNarrow("filter", type, NarrowOperators.<T>createFilter(predicate));
+        return addNarrow("filter", type, NarrowOperators.<T>createFilter(predicate))
+                .addFunctions(predicate);
     }
 
     @Override
     public <R> Dataset<R> flatMap(Class<R> resultType, FlatMapFunction<T, R> function) {
-        return addNarrow("flatMap", resultType, NarrowOperators.createFlatMap(function));
+        return addNarrow("flatMap", resultType, NarrowOperators.createFlatMap(function))
+                .addFunctions(function);
     }
 
     @Override
     public <R> Dataset<R> mapPartitions(
             Class<R> resultType, IntFunction<PartitionProcessor<T, R>> createProcessor) {
         return addNarrow(
-                "mapPartitions", resultType, NarrowOperators.createMapPartitions(createProcessor));
+                        "mapPartitions",
+                        resultType,
+                        NarrowOperators.createMapPartitions(createProcessor))
+                .addFunctions(createProcessor);
     }
 
     @Override
@@ -86,7 +92,8 @@ final class GraphDataset<T> implements Dataset<T> {
         Operation index =
                 new Operation.Index(
                         summaryId -> NarrowOperators.<T, R>createMapWithIndex(summaryId, function));
-        return graph.addDataset("mapWithIndex", index, resultType, List.of(node));
+        return graph.addDataset("mapWithIndex", index, resultType, List.of(node))
+                .addFunctions(function);
     }
 
     @Override
@@ -94,10 +101,11 @@ final class GraphDataset<T> implements Dataset<T> {
             KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function) {
         GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
         return addBroadcast(
-                "flatMapWithLookup",
-                keyedTable,
-                resultType,
-                BroadcastOperators.createLookup(keyedTable.key, function));
+                        "flatMapWithLookup",
+                        keyedTable,
+                        resultType,
+                        BroadcastOperators.createLookup(keyedTable.key, function))
+                .addFunctions(function);
     }
 
     @Override
@@ -129,7 +137,12 @@ final class GraphDataset<T> implements Dataset<T> {
             parents.add(dataset.node);
         }
         return graph.addDataset(
-                "pipe", new Operation.Narrow(factory), format.getRecordType(), parents, command);
+                        "pipe",
+                        new Operation.Narrow(factory),
+                        format.getRecordType(),
+                        parents,
+                        command)
+                .addFunctions(formatRecord, format);
     }
 
     @Override
@@ -144,12 +157,15 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
         return addShuffle(
-                "keyBy", KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true));
+                        "keyBy",
+                        KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true))
+                .addFunctions(getKey);
     }
 
     @Override
     public KeyedDataset<Long, T> keyByLong(ToLongFunction<? super T> getKey) {
-        return addShuffle("keyBy", KeyDefinition.defineLongKey(type, getKey, true));
+        return addShuffle("keyBy", KeyDefinition.defineLongKey(type, getKey, true))
+                .addFunctions(getKey);
     }
 
     @Override
@@ -179,23 +195,31 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public <K> Dataset<T> sortBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
-        return addSort(KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, false));
+        return addSort(KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, false))
+                .addFunctions(getKey);
     }
 
     @Override
     public Dataset<T> sortByLong(ToLongFunction<? super T> getKey) {
-        return addSort(KeyDefinition.defineLongKey(type, getKey, false));
+        return addSort(KeyDefinition.defineLongKey(type, getKey, false)).addFunctions(getKey);
     }
 
     @Override
     public void writeText(
             String outputName, Function<? super T, String> formatLine, OutputOptions options) {
-        addSink("writeText", outputName, ".txt", LineFormat.createTextFormat(formatLine), options);
+        addSink("writeText", outputName, ".txt", LineFormat.createTextFormat(formatLine), options)
+                .addFunctions(formatLine);
     }
 
     @Override
     public void writeTsv(String outputName, OutputOptions options) {
         addSink("writeTsv", outputName, ".tsv", LineFormat.createTsvFormat(type), options);
+    }
+
+    /** See {@link Node#addFunctions}. */
+    GraphDataset<T> addFunctions(Object... functions) {
+        node.addFunctions(functions);
+        return this;
     }
 
     <K> GraphKeyedDataset<K, T> addShuffle(String kind, KeyDefinition<K, T> key) {
@@ -212,31 +236,32 @@ final class GraphDataset<T> implements Dataset<T> {
         return new GraphKeyedDataset<>(this, shuffle, key, false);
     }
 
-    <R> Dataset<R> addBroadcast(
+    <R> GraphDataset<R> addBroadcast(
             String kind,
             GraphKeyedDataset<?, ?> table,
             Class<R> resultType,
             OperatorFactory<T, R> factory) {
         return graph.addDataset(
-                kind,
-                new Operation.Narrow(factory),
-                resultType,
-                List.of(node, table.dataset.node),
-                table.shuffle.nodeIndex);
+                        kind,
+                        new Operation.Narrow(factory),
+                        resultType,
+                        List.of(node, table.dataset.node),
+                        table.shuffle.nodeIndex)
+                .addFunctions(table.shuffle.functions.toArray());
     }
 
-    private <R> Dataset<R> addNarrow(
+    private <R> GraphDataset<R> addNarrow(
             String kind, Class<R> resultType, OperatorFactory<T, R> factory, Object... parameters) {
         return graph.addDataset(
                 kind, new Operation.Narrow(factory), resultType, List.of(node), parameters);
     }
 
-    private Dataset<T> addSort(KeyDefinition<?, T> key) {
+    private GraphDataset<T> addSort(KeyDefinition<?, T> key) {
         return graph.addDataset(
                 "sortBy", new Operation.Sort(key), type, List.of(node), key.keyType());
     }
 
-    private void addSink(
+    private Node addSink(
             String kind,
             String outputName,
             String extension,
@@ -246,6 +271,6 @@ final class GraphDataset<T> implements Dataset<T> {
         OutputFactory<T> factory = context -> new SinkOutput<>(context, format, options);
         Operation write =
                 new Operation.Write(outputName, options.getFileSuffix(extension), factory);
-        graph.addNode(kind, write, type, List.of(node), outputName, options);
+        return graph.addNode(kind, write, type, List.of(node), outputName, options);
     }
 }

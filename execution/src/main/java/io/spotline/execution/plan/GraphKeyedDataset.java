@@ -52,7 +52,10 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             Class<O> orderType, Function<? super T, ? extends O> getOrder) {
         KeyDefinition.ValueOrder<O, T> order =
                 new KeyDefinition.ValueOrder<>(Graph.wrapType(orderType), getOrder);
-        KeyedDataset<K, T> ordered = dataset.addShuffle("orderValuesBy", key.withValueOrder(order));
+        KeyedDataset<K, T> ordered =
+                dataset.addShuffle("orderValuesBy", key.withValueOrder(order))
+                        .addFunctions(shuffle.functions.toArray())
+                        .addFunctions(getOrder);
         return isBroadcast ? ordered.broadcast() : ordered;
     }
 
@@ -67,7 +70,8 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             KeyedDataset<K, U> other,
             Class<R> resultType,
             BiFunction<? super T, ? super U, ? extends R> function) {
-        return addJoin("join", other, resultType, new JoinDefinition<T, U, R>(function, null));
+        return addJoin("join", other, resultType, new JoinDefinition<T, U, R>(function, null))
+                .addFunctions(function);
     }
 
     @Override
@@ -75,7 +79,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             KeyedDataset<K, U> other, Class<R> resultType, LeftJoinFunction<T, U, R> function) {
         JoinDefinition<T, U, R> join =
                 new JoinDefinition<>(function::apply, record -> function.apply(record, null));
-        return addJoin("leftJoin", other, resultType, join);
+        return addJoin("leftJoin", other, resultType, join).addFunctions(function);
     }
 
     @Override
@@ -93,16 +97,18 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
         StageReader<R> reader = KeyedReaders.createCoGroupReader(key, right.key, function);
         return graph.addDataset(
-                "coGroup",
-                new Operation.Keyed(reader),
-                resultType,
-                List.of(shuffle, right.shuffle));
+                        "coGroup",
+                        new Operation.Keyed(reader),
+                        resultType,
+                        List.of(shuffle, right.shuffle))
+                .addFunctions(function);
     }
 
     @Override
     public <R> Dataset<R> groupByKey(Class<R> resultType, GroupFunction<K, T, R> function) {
         Operation group = new Operation.Keyed(KeyedReaders.createGroupReader(key, function));
-        return graph.addDataset("groupByKey", group, resultType, List.of(shuffle));
+        return graph.addDataset("groupByKey", group, resultType, List.of(shuffle))
+                .addFunctions(function);
     }
 
     @Override
@@ -111,12 +117,14 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             throw new IllegalArgumentException("count=" + count + " is not positive");
         }
         return addAggregate(
-                "topByKey", dataset.type, Aggregation.defineTop(key, count, order), count);
+                        "topByKey", dataset.type, Aggregation.defineTop(key, count, order), count)
+                .addFunctions(order);
     }
 
     @Override
     public Dataset<T> reduceByKey(BinaryOperator<T> merge) {
-        return addAggregate("reduceByKey", dataset.type, Aggregation.defineReduce(key, merge));
+        return addAggregate("reduceByKey", dataset.type, Aggregation.defineReduce(key, merge))
+                .addFunctions(merge);
     }
 
     @Override
@@ -129,17 +137,27 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         Aggregation<K, T, A, R> aggregation =
                 Aggregation.defineAggregate(
                         key, accumulatorType, createAccumulator, merge, createResult);
-        return addAggregate("aggregateByKey", resultType, aggregation, accumulatorType);
+        return addAggregate("aggregateByKey", resultType, aggregation, accumulatorType)
+                .addFunctions(createAccumulator, merge, createResult);
     }
 
     @Override
     public <R> Dataset<R> countByKey(
             Class<R> resultType, BiFunction<? super K, Long, ? extends R> createResult) {
         return addAggregate(
-                "countByKey", resultType, Aggregation.<K, T, R>defineCount(key, createResult));
+                        "countByKey",
+                        resultType,
+                        Aggregation.<K, T, R>defineCount(key, createResult))
+                .addFunctions(createResult);
     }
 
-    <R> Dataset<R> addAggregate(
+    /** See {@link Node#addFunctions}. */
+    GraphKeyedDataset<K, T> addFunctions(Object... functions) {
+        shuffle.addFunctions(functions);
+        return this;
+    }
+
+    <R> GraphDataset<R> addAggregate(
             String kind,
             Class<R> resultType,
             Aggregation<K, T, ?, R> aggregation,
@@ -152,7 +170,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                 parameters);
     }
 
-    private <U, R> Dataset<R> addJoin(
+    private <U, R> GraphDataset<R> addJoin(
             String kind,
             KeyedDataset<K, U> other,
             Class<R> resultType,
@@ -160,7 +178,11 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
         if (right.isBroadcast) {
             return dataset.addBroadcast(
-                    kind, right, resultType, BroadcastOperators.createJoin(key, right.key, join));
+                            kind,
+                            right,
+                            resultType,
+                            BroadcastOperators.createJoin(key, right.key, join))
+                    .addFunctions(shuffle.functions.toArray());
         }
         StageReader<R> reader = KeyedReaders.createJoinReader(key, right.key, join);
         // Only a single task per key can emit its results in a value order.

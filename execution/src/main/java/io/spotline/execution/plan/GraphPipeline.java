@@ -19,8 +19,10 @@ import java.util.function.Function;
 final class GraphPipeline implements Pipeline {
     private final Graph graph;
     private final Map<String, String> arguments;
+    private final PinnedInputs pinnedInputs;
 
-    GraphPipeline(Graph graph, Map<String, String> arguments) {
+    GraphPipeline(Graph graph, Map<String, String> arguments, PinnedInputs pinnedInputs) {
+        this.pinnedInputs = pinnedInputs;
         this.graph = graph;
         this.arguments = Map.copyOf(arguments);
     }
@@ -48,23 +50,22 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
-        return read(glob, new TsvFormat<>(type));
+        return addFileSource(glob, new TsvFormat<>(type)).addFunctions("without header");
     }
 
     @Override
     public <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type) {
-        return read(glob, TsvFormat.createHeaderFormat(type));
+        return addFileSource(glob, TsvFormat.createHeaderFormat(type)).addFunctions("with header");
     }
 
     @Override
     public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator) {
-        return read(glob, new CsvFormat<>(type, separator));
+        return addFileSource(glob, new CsvFormat<>(type, separator)).addFunctions(separator);
     }
 
     @Override
     public <T> Dataset<T> read(String glob, InputFormat<T> format) {
-        return addFileSource(
-                glob, format, format.getRecordType(), StageReaders.createFileReader(format));
+        return addFileSource(glob, format).addFunctions(format);
     }
 
     @Override
@@ -74,7 +75,11 @@ final class GraphPipeline implements Pipeline {
             Class<R> resultType,
             Function<String, FlatMapFunction<T, R>> createFunction) {
         return addFileSource(
-                glob, format, resultType, StageReaders.createFileReader(format, createFunction));
+                        glob,
+                        format,
+                        resultType,
+                        StageReaders.createFileReader(format, createFunction))
+                .addFunctions(format, createFunction);
     }
 
     @Override
@@ -87,7 +92,42 @@ final class GraphPipeline implements Pipeline {
         return graph.addDataset("range", read, Long.class, List.of(), count);
     }
 
-    private <R> Dataset<R> addFileSource(
+    @Override
+    public List<String> loadText(String glob) {
+        return load(glob, new TextFormat());
+    }
+
+    @Override
+    public <T extends Record> List<T> loadTsv(String glob, Class<T> type) {
+        return load(glob, new TsvFormat<>(type));
+    }
+
+    @Override
+    public <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type) {
+        return load(glob, TsvFormat.createHeaderFormat(type));
+    }
+
+    @Override
+    public <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator) {
+        return load(glob, new CsvFormat<>(type, separator));
+    }
+
+    @Override
+    public <T> List<T> load(String glob, InputFormat<T> format) {
+        return pinnedInputs.loadRecords(glob, format);
+    }
+
+    @Override
+    public byte[] loadBytes(String glob) {
+        return pinnedInputs.loadBytes(glob);
+    }
+
+    private <T> GraphDataset<T> addFileSource(String glob, InputFormat<T> format) {
+        return addFileSource(
+                glob, format, format.getRecordType(), StageReaders.createFileReader(format));
+    }
+
+    private <R> GraphDataset<R> addFileSource(
             String glob, InputFormat<?> format, Class<R> resultType, StageReader<R> reader) {
         if (glob.isBlank()) {
             throw new IllegalArgumentException("glob is empty");

@@ -1,5 +1,7 @@
 package io.spotline.execution.plan;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** One operator of the logical graph. */
@@ -10,6 +12,7 @@ final class Node {
     final List<Node> parents;
     // The kind, types and parameters of the operator, for the fingerprint.
     final String signature;
+    final List<Object> functions = new ArrayList<>(1);
     String name;
     boolean isNamedByUser;
 
@@ -26,5 +29,13 @@ final class Node {
         this.parents = parents;
         this.signature = signature;
         this.name = name;
+    }
+
+    /**
+     * Registers everything that the job passed to the operator and that {@link #signature} lacks,
+     * so that workers can compare the values that it captures.
+     */
+    void addFunctions(Object... newFunctions) {
+        Collections.addAll(functions, newFunctions);
     }
 }

@@ -4,13 +4,16 @@ import io.spotline.api.Job;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.List;
-import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A job's stages with their code. User code runs with the job's context class loader. */
 public final class PlannedJob implements LoadedJob {
@@ -19,16 +22,19 @@ public final class PlannedJob implements LoadedJob {
     private final ClassLoader classLoader;
     private final Runnable releaseClasses;
     private final BroadcastCache broadcastCache = new BroadcastCache();
+    private final boolean digestsOperators;
 
-    private PlannedJob(Graph graph, ClassLoader classLoader, Runnable releaseClasses) {
-        this.stages = Planner.planStages(graph.closeGraph());
-        this.stageGraph =
-                StageGraph.newBuilder()
-                        .addAllStages(stages.stream().map(PlannedStage::stage).toList())
-                        .setFingerprint(graph.computeFingerprint())
-                        .build();
+    private PlannedJob(
+            List<PlannedStage> stages,
+            StageGraph stageGraph,
+            ClassLoader classLoader,
+            Runnable releaseClasses,
+            boolean digestsOperators) {
+        this.stages = stages;
+        this.stageGraph = stageGraph;
         this.classLoader = classLoader;
         this.releaseClasses = releaseClasses;
+        this.digestsOperators = digestsOperators;
     }
 
     /**
@@ -36,16 +42,52 @@ public final class PlannedJob implements LoadedJob {
      *
      * @param releaseClasses runs when the result is closed
      */
-    public static LoadedJob planJob(
-            Job job, Map<String, String> arguments, Runnable releaseClasses) {
+    public static LoadedJob planJob(Job job, DefinitionContext context, Runnable releaseClasses) {
         ClassLoader classLoader = job.getClass().getClassLoader();
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
             Graph graph = new Graph();
-            job.define(new GraphPipeline(graph, arguments));
-            return new PlannedJob(graph, classLoader, releaseClasses);
+            PinnedInputs pinnedInputs = context.createPinnedInputs();
+            job.define(new GraphPipeline(graph, context.arguments(), pinnedInputs));
+            List<PlannedStage> stages = Planner.planStages(graph.closeGraph());
+            StageGraph.Builder stageGraph =
+                    StageGraph.newBuilder()
+                            .addAllStages(stages.stream().map(PlannedStage::stage).toList())
+                            .setFingerprint(graph.computeFingerprint())
+                            .addAllPinnedInputs(pinnedInputs.closeInputs());
+            boolean digestsOperators = false;
+            switch (context) {
+                case DefinitionContext.Local _ -> {}
+                case DefinitionContext.Client _ ->
+                        stageGraph.setCapturedState(
+                                CapturedValues.digestState(
+                                        job.getClass(), graph.listOperatorFunctions()));
+                case DefinitionContext.Worker(JobStart start) -> {
+                    checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
+                    CapturedValues.checkState(
+                            job.getClass(),
+                            graph.listOperatorFunctions(),
+                            start.getGraph().getCapturedState());
+                    digestsOperators = start.getDefinition().getVerifyDeterminism();
+                }
+            }
+            return new PlannedJob(
+                    stages, stageGraph.build(), classLoader, releaseClasses, digestsOperators);
         } finally {
             replaceContextClassLoader(previousLoader);
+        }
+    }
+
+    private static void checkFingerprint(JobDefinition definition, String fingerprint) {
+        if (!fingerprint.equals(definition.getFingerprint())) {
+            throw new IllegalArgumentException(
+                    ("%s defines a graph with fingerprint=%s on a worker, but %s at submission;"
+                                    + " the graph must depend only on the job's arguments and on"
+                                    + " the files of Pipeline.load")
+                            .formatted(
+                                    definition.getClassName(),
+                                    fingerprint,
+                                    definition.getFingerprint()));
         }
     }
 
@@ -59,13 +101,16 @@ public final class PlannedJob implements LoadedJob {
             throws TaskFailedException {
         PlannedStage stage = stages.get(task.getKey().getStageIndex());
         TaskContext context = new TaskContext(stage.stage(), task, environment, broadcastCache);
+        OperatorDigests digests = digestsOperators ? new OperatorDigests(stage.stage()) : null;
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            stage.runTask(context);
+            stage.runTask(
+                    context, digests == null ? UnaryOperator.identity() : digests::interceptOutput);
         } finally {
             replaceContextClassLoader(previousLoader);
         }
-        return context.endTask();
+        PartitionInfo result = context.endTask();
+        return digests == null ? result : digests.addDigests(result);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A stage with the code of its steps. The graph's types guarantee that adjacent steps match. */
 record PlannedStage(
@@ -24,9 +25,14 @@ record PlannedStage(
         }
     }
 
-    /** Runs one task. A failure is recorded in {@code task} instead of being thrown. */
+    /**
+     * Runs one task. A failure is recorded in {@code task} instead of being thrown.
+     *
+     * @param interceptOutput receives the consumer of each step's records, from the last operator's
+     *     to the reader's, and returns the consumer to use
+     */
     @SuppressWarnings("unchecked")
-    void runTask(TaskContext task) {
+    void runTask(TaskContext task, UnaryOperator<Operator<Object>> interceptOutput) {
         String currentName = output.name();
         try {
             task.checkCancellation();
@@ -36,11 +42,14 @@ record PlannedStage(
                 currentName = step.name();
                 OperatorFactory<Object, Object> factory =
                         (OperatorFactory<Object, Object>) step.code();
-                chain.push(factory.createOperator(step.createContext(task), chain.getFirst()));
+                chain.push(
+                        factory.createOperator(
+                                step.createContext(task), interceptOutput.apply(chain.getFirst())));
             }
             currentName = reader.name();
             ((StageReader<Object>) reader.code())
-                    .readRecords(reader.createContext(task), chain.getFirst());
+                    .readRecords(
+                            reader.createContext(task), interceptOutput.apply(chain.getFirst()));
             for (Step<OperatorFactory<?, ?>> step : operators) {
                 currentName = step.name();
                 chain.pop().finishInput();

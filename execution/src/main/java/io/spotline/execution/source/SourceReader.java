@@ -1,15 +1,21 @@
 package io.spotline.execution.source;
 
+import com.google.protobuf.ByteString;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PinnedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one split. */
@@ -46,16 +52,42 @@ public final class SourceReader {
     public static <T> void readFile(
             Path file, String description, InputFormat<T> format, Emitter<T> output)
             throws IOException {
-        long length = Files.size(file);
-        InputSplit split =
-                InputSplit.newBuilder()
-                        .setUri(description)
-                        .setObjectLength(length)
-                        .setEndOffset(length)
-                        .build();
+        InputSplit split = createWholeSplit(description, Files.size(file));
         TrackingOpener opener = new TrackingOpener((_, _) -> Files.newInputStream(file));
         readRecords(
                 new ObjectSplit(split, null, opener, /* memoryBudgetBytes= */ 0), format, output);
+    }
+
+    /** Like {@link #readSplit}, for each of {@code files} in turn. */
+    public static <T> void readPinnedFiles(
+            List<PinnedFile> files, InputFormat<T> format, Emitter<T> output) throws IOException {
+        Map<String, ByteString> contentsByUri = new HashMap<>();
+        TrackingOpener opener =
+                new TrackingOpener(
+                        (split, offset) ->
+                                Objects.requireNonNull(contentsByUri.get(split.getUri()))
+                                        .substring((int) offset)
+                                        .newInput());
+        InputSplit firstObject = null;
+        for (PinnedFile file : files) {
+            contentsByUri.put(file.getUri(), file.getContent());
+            InputSplit split = createWholeSplit(file.getUri(), file.getContent().size());
+            if (firstObject == null && split.getObjectLength() > 0) {
+                firstObject = split;
+            }
+            readRecords(
+                    new ObjectSplit(split, firstObject, opener, /* memoryBudgetBytes= */ 0),
+                    format,
+                    output);
+        }
+    }
+
+    private static InputSplit createWholeSplit(String uri, long length) {
+        return InputSplit.newBuilder()
+                .setUri(uri)
+                .setObjectLength(length)
+                .setEndOffset(length)
+                .build();
     }
 
     private static <T> void readRecords(

@@ -47,28 +47,12 @@ final class JobInstaller {
             }
             services.jars().addJar(definition.getJarSha256(), jarFile);
         }
-        LoadedJob job;
         try {
-            job =
-                    JobLoader.loadJob(
-                            jarFile, definition.getClassName(), definition.getArgumentsMap());
+            return JobLoader.loadSubmittedJob(jarFile, start);
         } catch (InvalidJobException e) {
             throw TaskFailures.createFailure(
                     FailureKind.FAILURE_KIND_FATAL, String.valueOf(e.getMessage()), e);
         }
-        String fingerprint = job.getStageGraph().getFingerprint();
-        if (!fingerprint.equals(definition.getFingerprint())) {
-            job.close();
-            throw TaskFailures.createFailure(
-                    FailureKind.FAILURE_KIND_FATAL,
-                    ("%s defines a graph with fingerprint=%s on a worker, but %s at submission;"
-                                    + " the graph must depend only on the job's arguments")
-                            .formatted(
-                                    definition.getClassName(),
-                                    fingerprint,
-                                    definition.getFingerprint()));
-        }
-        return job;
     }
 
     private boolean linkCachedJar() {

@@ -257,7 +257,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
         }
     }
 
-    private void commitOutput(PartitionInfo info) {
+    private void commitOutput(PartitionInfo result) {
+        PartitionInfo info = result.toBuilder().clearOperatorDigests().build();
         try {
             if (phase == Phase.UPLOADING) {
                 partitions.addSinkPart(info);
@@ -274,6 +275,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                                 TaskSucceeded.newBuilder()
                                         .setAttemptId(spec.getAttemptId())
                                         .setStoreWaitMicros(source.getWaitMicros())
+                                        .addAllOperatorDigests(result.getOperatorDigestsList())
                                         .setPartition(info)));
     }
 

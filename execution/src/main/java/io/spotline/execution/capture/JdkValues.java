@@ -1,0 +1,159 @@
+package io.spotline.execution.capture;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.math.MathContext;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URL;
+import java.nio.Buffer;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.security.Key;
+import java.text.DecimalFormat;
+import java.text.SimpleDateFormat;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TimeZone;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import javax.crypto.spec.IvParameterSpec;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the JDK's value types through their public methods, which are stable across releases. */
+final class JdkValues {
+    private static final int CHUNK_BYTES = 1 << 16;
+
+    private JdkValues() {}
+
+    /** Returns what determines {@code value}; nothing for a thread, stream, lock or the like. */
+    @SuppressWarnings("JavaUtilDate")
+    static List<? extends @Nullable Object> listComponents(Object value) {
+        return switch (value) {
+            case CharSequence _,
+                    Number _,
+                    UUID _,
+                    Path _,
+                    File _,
+                    URI _,
+                    URL _,
+                    InetAddress _,
+                    Locale _,
+                    Charset _,
+                    TemporalAccessor _,
+                    TemporalAmount _,
+                    ZoneId _,
+                    MathContext _,
+                    HexFormat _,
+                    OptionalInt _,
+                    OptionalLong _,
+                    OptionalDouble _,
+                    AtomicBoolean _,
+                    AtomicIntegerArray _,
+                    AtomicLongArray _ ->
+                    List.of(value.toString());
+            case Enum<?> constant -> List.of(constant.name());
+            case Class<?> type -> List.of(type.isHidden() ? "" : type.getName());
+            case Pattern pattern -> List.of(pattern.pattern(), pattern.flags());
+            case Date date -> List.of(date.getTime());
+            case Calendar calendar -> List.of(calendar.getTimeInMillis());
+            case TimeZone zone -> List.of(zone.getID());
+            // The locale of a format is the machine's default unless the job sets it, and is rarely
+            // used.
+            case DateTimeFormatter format -> Arrays.asList(format.toString(), format.getZone());
+            case SimpleDateFormat format -> List.of(format.toPattern());
+            case DecimalFormat format -> List.of(format.toPattern());
+            case BitSet bits -> List.of(bits.toLongArray());
+            case Optional<?> optional -> optional.stream().toList();
+            case AtomicReference<?> reference -> Arrays.asList(new Object[] {reference.get()});
+            case AtomicReferenceArray<?> array ->
+                    IntStream.range(0, array.length()).mapToObj(array::get).toList();
+            case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+            case Key key -> Arrays.asList(key.getAlgorithm(), key.getEncoded());
+            case IvParameterSpec vector -> List.of(vector.getIV());
+            case Buffer buffer -> List.of(MemorySegment.ofBuffer(buffer));
+            case MemorySegment segment -> List.of(hashSegment(segment));
+            // Subclasses such as ThreadLocalRandom and SecureRandom cannot have a repeatable state.
+            case Random random when random.getClass() == Random.class ->
+                    List.of(serializeRandom(random));
+            default -> List.of();
+        };
+    }
+
+    static long hashPrimitiveArray(Object array) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        switch (array) {
+            case boolean[] values -> hash.putBooleans(values);
+            case byte[] values -> hash.putBytes(values);
+            case short[] values -> hash.putShorts(values);
+            case char[] values -> hash.putChars(values);
+            case int[] values -> hash.putInts(values);
+            case long[] values -> hash.putLongs(values);
+            // The bits of a computed NaN depend on the CPU; these conversions make them canonical.
+            case float[] values -> {
+                for (float value : values) {
+                    hash.putInt(Float.floatToIntBits(value));
+                }
+            }
+            case double[] values -> {
+                for (double value : values) {
+                    hash.putLong(Double.doubleToLongBits(value));
+                }
+            }
+            default ->
+                    throw new IllegalArgumentException(
+                            array.getClass() + " is not a primitive array");
+        }
+        return hash.getAsLong();
+    }
+
+    private static long hashSegment(MemorySegment segment) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        if (segment.scope().isAlive() && segment.isAccessibleBy(Thread.currentThread())) {
+            for (long offset = 0; offset < segment.byteSize(); offset += CHUNK_BYTES) {
+                long length = Math.min(CHUNK_BYTES, segment.byteSize() - offset);
+                hash.putBytes(segment.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE));
+            }
+        }
+        return hash.getAsLong();
+    }
+
+    /** The serialized form is the only way to read the seed without advancing it. */
+    private static byte[] serializeRandom(Random random) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
+            output.writeObject(random);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return bytes.toByteArray();
+    }
+}

@@ -1,0 +1,126 @@
+package io.spotline.execution.capture;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.LocalVariableInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The job's own classes, as opposed to the libraries in its jar. Libraries keep seeds, timestamps
+ * and machine properties in static fields, which rarely affect results and which a job cannot
+ * change.
+ */
+final class JobClasses {
+    private final Class<?> jobClass;
+    private final String packagePrefix;
+    private final Map<String, Optional<ClassModel>> modelsByName = new HashMap<>();
+
+    JobClasses(Class<?> jobClass) {
+        this.jobClass = jobClass;
+        String packageName = jobClass.getPackageName() + ".";
+        int secondPeriodIndex = packageName.indexOf('.', packageName.indexOf('.') + 1);
+        packagePrefix =
+                secondPeriodIndex < 0
+                        ? packageName
+                        : packageName.substring(0, secondPeriodIndex + 1);
+    }
+
+    Class<?> getJobClass() {
+        return jobClass;
+    }
+
+    boolean isInJar(Class<?> type) {
+        return jobClass.getClassLoader().equals(type.getClassLoader());
+    }
+
+    boolean isOwnClass(Class<?> type) {
+        return isInJar(type) && hasOwnPackage(type.getName());
+    }
+
+    /** Returns the class file of one of the job's own classes, without loading the class. */
+    Optional<ClassModel> findClass(String className) {
+        return hasOwnPackage(className)
+                ? modelsByName.computeIfAbsent(className, this::parseClass)
+                : Optional.empty();
+    }
+
+    /** Returns the class and its supertypes, as far as they are the job's own. */
+    List<ClassModel> listHierarchy(String className) {
+        List<ClassModel> models = new ArrayList<>();
+        findClass(className)
+                .ifPresent(
+                        model -> {
+                            models.add(model);
+                            model.superclass()
+                                    .ifPresent(
+                                            parent ->
+                                                    models.addAll(
+                                                            listHierarchy(
+                                                                    parent.asInternalName()
+                                                                            .replace('/', '.'))));
+                            model.interfaces()
+                                    .forEach(
+                                            parent ->
+                                                    models.addAll(
+                                                            listHierarchy(
+                                                                    parent.asInternalName()
+                                                                            .replace('/', '.'))));
+                        });
+        return models;
+    }
+
+    /**
+     * Returns the declaration of a possibly inherited method, if it is in the job's own classes.
+     */
+    Optional<MethodModel> findMethod(MemberName method) {
+        for (ClassModel model : listHierarchy(method.className())) {
+            for (MethodModel candidate : model.methods()) {
+                if (candidate.methodName().equalsString(method.name())
+                        && candidate.methodType().equalsString(method.descriptor())) {
+                    return Optional.of(candidate);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the names of a lambda's captured variables; empty without debug information. */
+    List<String> listVariableNames(Class<?> lambdaClass) {
+        return Lambdas.listCalledMethods(lambdaClass).stream()
+                .filter(method -> method.name().startsWith("lambda$"))
+                .flatMap(method -> findMethod(method).flatMap(MethodModel::code).stream())
+                .flatMap(code -> code.findAttribute(Attributes.localVariableTable()).stream())
+                .flatMap(table -> table.localVariables().stream())
+                .sorted(Comparator.comparingInt(LocalVariableInfo::slot))
+                .map(variable -> variable.name().stringValue())
+                .toList();
+    }
+
+    /** True below the first two components of the job's package, and in packages with fewer. */
+    private boolean hasOwnPackage(String className) {
+        return className.startsWith(packagePrefix)
+                || className.indexOf('.') == className.lastIndexOf('.');
+    }
+
+    private Optional<ClassModel> parseClass(String className) {
+        try (InputStream input =
+                jobClass.getClassLoader()
+                        .getResourceAsStream(className.replace('.', '/') + ".class")) {
+            return input == null
+                    ? Optional.empty()
+                    : Optional.of(ClassFile.of().parse(input.readAllBytes()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

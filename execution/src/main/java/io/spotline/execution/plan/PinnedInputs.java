@@ -1,0 +1,113 @@
+package io.spotline.execution.plan;
+
+import com.google.protobuf.ByteString;
+import io.spotline.api.InputFormat;
+import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.source.SourceReader;
+import io.spotline.protocol.message.PinnedFile;
+import io.spotline.protocol.message.PinnedInput;
+import io.spotline.storage.Globs;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that {@code Job.define} loads. Each glob is read from the store once, at submission.
+ * Every failure is an {@link IllegalArgumentException} with a message for the job's author.
+ */
+public final class PinnedInputs {
+    /** The limit on the files' stored bytes, which the leader sends to every worker. */
+    public static final int MAX_BYTES = 1 << 20;
+
+    private final @Nullable ObjectStore store;
+    private final Map<String, PinnedInput> inputsByGlob = new LinkedHashMap<>();
+    private long byteCount;
+    private volatile boolean isClosed;
+
+    PinnedInputs(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Serves only the {@code submittedInputs}. */
+    PinnedInputs(List<PinnedInput> submittedInputs) {
+        this.store = null;
+        submittedInputs.forEach(input -> inputsByGlob.put(input.getGlob(), input));
+    }
+
+    <T> List<T> loadRecords(String glob, InputFormat<T> format) {
+        List<T> records = new ArrayList<>();
+        try {
+            SourceReader.readPinnedFiles(getFiles(glob), format, records::add);
+        } catch (MalformedRecordException | IOException exception) {
+            throw new IllegalArgumentException(exception.getMessage(), exception);
+        }
+        return Collections.unmodifiableList(records);
+    }
+
+    byte[] loadBytes(String glob) {
+        List<PinnedFile> files = getFiles(glob);
+        if (files.size() != 1) {
+            throw new IllegalArgumentException(
+                    "loadBytes requires one file, but glob=%s matches %d"
+                            .formatted(glob, files.size()));
+        }
+        return files.getFirst().getContent().toByteArray();
+    }
+
+    /** Ends the definition and returns the inputs. */
+    List<PinnedInput> closeInputs() {
+        isClosed = true;
+        return List.copyOf(inputsByGlob.values());
+    }
+
+    private synchronized List<PinnedFile> getFiles(String glob) {
+        if (isClosed) {
+            throw new IllegalStateException("Files can be loaded only while Job.define runs");
+        }
+        return inputsByGlob.computeIfAbsent(glob, this::pinInput).getFilesList();
+    }
+
+    private PinnedInput pinInput(String glob) {
+        if (store == null) {
+            throw new IllegalArgumentException(
+                    "define loads glob=%s on a worker, but loaded only %s at submission"
+                            .formatted(glob, inputsByGlob.keySet()));
+        }
+        try {
+            List<ObjectInfo> objects =
+                    Globs.expandGlob(store, StorageUris.resolveGlob(glob, Path.of("")));
+            if (objects.isEmpty()) {
+                throw new IllegalArgumentException("No file matches glob=" + glob);
+            }
+            byteCount += objects.stream().mapToLong(ObjectInfo::length).sum();
+            if (byteCount > MAX_BYTES) {
+                throw new IllegalArgumentException(
+                        ("With glob=%s, define loads %d bytes, which exceeds the limit of %d;"
+                                        + " compress the file with gzip, or read it as a dataset for"
+                                        + " flatMapWithLookup or a join")
+                                .formatted(glob, byteCount, MAX_BYTES));
+            }
+            PinnedInput.Builder input = PinnedInput.newBuilder().setGlob(glob);
+            for (ObjectInfo object : objects) {
+                try (InputStream content = store.openObject(object, 0)) {
+                    input.addFilesBuilder()
+                            .setUri(object.uri())
+                            .setContent(ByteString.readFrom(content));
+                }
+            }
+            return input.build();
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(
+                    "Cannot load glob=" + glob + ": " + exception.getMessage(), exception);
+        }
+    }
+}

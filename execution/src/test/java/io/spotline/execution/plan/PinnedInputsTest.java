@@ -1,0 +1,155 @@
+package io.spotline.execution.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.api.Job;
+import io.spotline.api.Pipeline;
+import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.JobJars;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.TestJobs;
+import io.spotline.protocol.message.JobStart;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PinnedInputsTest {
+    @TempDir Path directory;
+
+    record Sample(String name, int lane) {}
+
+    public static final class SheetJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            List<Sample> samples =
+                    pipeline.loadCsv(pipeline.getArgument("sheet"), Sample.class, ',');
+            pipeline.range(samples.size())
+                    .map(Sample.class, index -> samples.get(index.intValue()))
+                    .writeTsv("samples");
+        }
+    }
+
+    @Test
+    void servesSubmittedContentAfterTheFileIsDeleted() throws Exception {
+        Path jar = JobJars.createJar(directory, PinnedInputsTest.class);
+        String sheet = writeFile("sheet.csv", "name,lane\na,1\nb,2\n");
+        JobStart start = JobJars.createJobStart(jar, SheetJob.class, Map.of("sheet", sheet));
+        Files.delete(Path.of(sheet));
+
+        try (LoadedJob job = JobLoader.loadSubmittedJob(jar, start)) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("samples"))
+                    .containsExactly("a\t1", "b\t2");
+        }
+        JobStart.Builder otherStart = start.toBuilder();
+        otherStart.getDefinitionBuilder().putArguments("sheet", "other.csv");
+        assertThatThrownBy(() -> JobLoader.loadSubmittedJob(jar, otherStart.build()))
+                .hasMessageContaining("define loads glob=other.csv on a worker");
+    }
+
+    @Test
+    void loadsFilesAsSpreadsheetsSaveThem() throws Exception {
+        String csv = writeFile("a.csv", "\uFEFFLane,Name\r\n1,\"a,b\"\r\n2,c\r\n,\r\n\r\n");
+        String tsv = writeFile("a.tsv", "\uFEFFname\tlane\r\na,b\t1\r\nc\t2");
+        String rows = writeFile("b.tsv", "\uFEFFa,b\t1\r\nc\t2\r\n\r\n");
+        List<Sample> expected = List.of(new Sample("a,b", 1), new Sample("c", 2));
+
+        assertThat(load(pipeline -> pipeline.loadCsv(csv, Sample.class, ','))).isEqualTo(expected);
+        assertThat(load(pipeline -> pipeline.loadTsvWithHeader(tsv, Sample.class)))
+                .isEqualTo(expected);
+        assertThat(load(pipeline -> pipeline.loadTsv(rows, Sample.class))).isEqualTo(expected);
+        assertThat(load(pipeline -> pipeline.loadText(rows))).isEqualTo(List.of("a,b\t1", "c\t2"));
+        assertThat(load(pipeline -> pipeline.loadBytes(rows)))
+                .isEqualTo(Files.readAllBytes(Path.of(rows)));
+    }
+
+    @Test
+    void concatenatesAndDecompressesMatchingFiles() throws Exception {
+        writeFile("1.txt", "a\n");
+        writeFile("2.txt", "");
+        try (OutputStream output =
+                new GZIPOutputStream(Files.newOutputStream(directory.resolve("3.txt.gz")))) {
+            output.write("b\n".getBytes(UTF_8));
+        }
+
+        assertThat(load(pipeline -> pipeline.loadText(directory + "/*")))
+                .isEqualTo(List.of("a", "b"));
+        assertRefusal(pipeline -> pipeline.loadBytes(directory + "/*"), "matches 3");
+    }
+
+    @Test
+    void readsEachGlobOnce() throws Exception {
+        String file = writeFile("a.txt", "a");
+
+        assertThat(
+                        load(
+                                pipeline -> {
+                                    pipeline.loadText(file);
+                                    assertThat(Path.of(file).toFile().delete()).isTrue();
+                                    return pipeline.loadText(file);
+                                }))
+                .isEqualTo(List.of("a"));
+    }
+
+    @Test
+    void refusesMissingAndMalformedFiles() throws Exception {
+        String sheet = writeFile("sheet.csv", "name,lane\na,1\nb,x\n");
+
+        assertRefusal(pipeline -> pipeline.loadText(directory + "/absent.txt"), "absent.txt");
+        assertRefusal(pipeline -> pipeline.loadCsv(sheet, Sample.class, ','), "sheet.csv: line 3");
+    }
+
+    @Test
+    void refusesFilesBeyondTheLimit() throws Exception {
+        String large = writeFile("large.txt", "x".repeat(PinnedInputs.MAX_BYTES));
+        String small = writeFile("small.txt", "x");
+
+        assertThat(load(pipeline -> pipeline.loadBytes(large).length))
+                .isEqualTo(PinnedInputs.MAX_BYTES);
+        assertRefusal(
+                pipeline -> List.of(pipeline.loadText(large), pipeline.loadText(small)),
+                "small.txt, define loads 1048577 bytes, which exceeds the limit of 1048576");
+    }
+
+    @Test
+    void refusesToLoadInTask() throws Exception {
+        String file = writeFile("a.txt", "a");
+        Job job =
+                pipeline ->
+                        pipeline.range(1).writeText("out", _ -> pipeline.loadText(file).getFirst());
+
+        assertThatThrownBy(() -> TestJobs.runJob(job, TestJobs.LARGE_BUDGET))
+                .isInstanceOf(TaskFailedException.class)
+                .hasMessageContaining("only while Job.define runs");
+    }
+
+    private static void assertRefusal(Function<Pipeline, Object> loadValue, String expectedText) {
+        assertThatThrownBy(() -> load(loadValue))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(expectedText);
+    }
+
+    private static Object load(Function<Pipeline, Object> loadValue) throws InvalidJobException {
+        Object[] value = new Object[1];
+        Job job =
+                pipeline -> {
+                    value[0] = loadValue.apply(pipeline);
+                    pipeline.range(1).writeText("out", Object::toString);
+                };
+        JobLoader.loadJob(job, Map.of()).close();
+        return value[0];
+    }
+
+    private String writeFile(String name, String content) throws Exception {
+        return Files.writeString(directory.resolve(name), content).toString();
+    }
+}
