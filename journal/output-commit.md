@@ -21,8 +21,8 @@ These options were compared by reasoning; only the chosen ones were built.
 The hard case is a former leader that resumes after the job has completed **and a user has deleted the output**, because then
 the atomic step succeeds again.
 
-- In a directory, cleanup could have half deleted that leader's staging directory. So cleanup first renames the whole attempts
-  directory away, and staging never creates a directory after its start. The stale rename finds no source.
+- In a directory, cleanup could have half deleted that leader's staging directory. So cleanup first deletes the attempts, then renames each
+  staging directory before it deletes that, and staging never creates a directory after its start. The stale rename finds no source.
 - On S3, the stale PUT creates a manifest whose parts are gone. The leader checks the parts again after its PUT and withdraws the
   manifest with a conditional DELETE. Two gaps remain: the manifest is visible between those steps (readers refuse it, because
   they check every part), and on a server that ignores `If-Match` on DELETE, a second pause just before the DELETE could remove a
@@ -32,8 +32,9 @@ the atomic step succeeds again.
   multipart manifest whose upload the next leader aborts. That was not built: it adds three requests to every commit, and depends on
   `If-None-Match` at CompleteMultipartUpload, which has not been verified on other S3 servers.
 
-Cleanup has one entry point for success, failure and cancellation. It reads the manifest and keeps what that lists, so a caller
-that is wrong about the job's outcome cannot delete a published part.
+Cleanup first kept what the manifest listed. That lost data: a user who moved the output in key order moved the manifest first, and
+the next pass deleted the remaining parts. It also deleted the manifest of a user who moved the parts first. Cleanup now keeps what
+the replicated commit record lists, whatever the job's outcome, and never deletes a manifest.
 
 `ObjectStoreContract` pauses a leader before each of its store calls in turn, for three histories (published; then deleted; then
 replaced by another job), on a directory, the stand-in and MinIO. Pauses between the file system calls inside staging are covered
@@ -41,7 +42,7 @@ only by a race of six leaders.
 
 ## Timeouts
 
-`HttpURLConnection` has no write timeout and ignores interrupts on platform threads, so an upload to a stopped store would block
+A blocking socket has no write timeout and ignores interrupts on platform threads, so an upload to a stopped store would block
 forever. Each attempt runs on a virtual thread, whose interruption closes the socket, and the caller watches its progress. A fixed
 timeout cannot tell a dead store from a throttled one: at 10 KB/s per upload, the socket buffers alone take minutes to drain. A
 silent upload therefore sends a HEAD, and keeps waiting while that is answered.

@@ -374,11 +374,10 @@ class GroupFailureTest {
         List<Integer> damagedIndexes = List.of(follower, otherFollower);
 
         // As after a write to a full disk: Ratis stops, and its term and vote are erased.
+        damagedIndexes.forEach(group::stopMember);
         for (int index : damagedIndexes) {
             Files.write(findVoteFile(index), new byte[0]);
-        }
-        for (int index : damagedIndexes) {
-            group.getMember(index).stopRaftServer();
+            group.startMember(index);
         }
 
         waitUntil("a new group exists", () -> Files.exists(directory.resolve("store/groups/1")));

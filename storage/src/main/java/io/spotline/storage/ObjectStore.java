@@ -109,7 +109,7 @@ public interface ObjectStore extends AutoCloseable {
         deleteObjects(List.of(uri));
     }
 
-    /** Deletes those of the objects that exist. Not atomic. */
+    /** Deletes those of the objects that exist, with their older versions. Not atomic. */
     void deleteObjects(Collection<String> uris) throws IOException;
 
     /** Deletes the object if its current version is {@code object}. */

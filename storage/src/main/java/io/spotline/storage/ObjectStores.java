@@ -54,7 +54,7 @@ public final class ObjectStores {
 
         private synchronized ObjectStore getS3Store(String uri) throws IOException {
             if (s3Store == null) {
-                s3Store = new S3ObjectStore(S3Clients.createClient(s3Config, uri), s3Config);
+                s3Store = new S3ObjectStore(s3Config, uri);
             }
             return s3Store;
         }

@@ -1,27 +1,25 @@
 package io.spotline.storage;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.endpoint.AwsClientEndpointProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.AsyncSignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.AsyncSignedRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.identity.spi.IdentityProviders;
@@ -36,12 +34,25 @@ import software.amazon.awssdk.services.s3.S3Configuration;
 
 /** Configures the AWS SDK. Retries and timeouts are left to {@link S3Requests}. */
 final class S3Clients {
+    // An open stream holds a connection, so waiting for a free one could deadlock a task.
+    private static final int MAX_CONNECTION_COUNT = Integer.MAX_VALUE;
+
     private S3Clients() {}
 
+    /** Returns the source of the credentials that {@code config} selects. */
+    static AwsCredentialsProvider createCredentialsProvider(S3Config config) {
+        S3Config.AccessKey accessKey = config.accessKey();
+        return accessKey == null
+                ? DefaultCredentialsProvider.builder().build()
+                : StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(accessKey.id(), accessKey.secret()));
+    }
+
     /** Creates the client; {@code uri} is only for the message about an invalid configuration. */
-    static S3Client createClient(S3Config config, String uri) throws StorageException {
+    static S3Client createClient(S3Config config, AwsCredentialsProvider credentials, String uri)
+            throws StorageException {
         try {
-            return configureBuilder(config).build();
+            return configureBuilder(config).credentialsProvider(credentials).build();
         } catch (SdkClientException | IllegalArgumentException e) {
             throw new StorageException(
                     uri,
@@ -67,7 +78,12 @@ final class S3Clients {
         }
         S3ClientBuilder builder =
                 S3Client.builder()
-                        .httpClient(createHttpClient(config.stallTimeout()))
+                        .httpClientBuilder(
+                                Apache5HttpClient.builder()
+                                        .maxConnections(MAX_CONNECTION_COUNT)
+                                        .connectionTimeout(config.stallTimeout())
+                                        .socketTimeout(Duration.ZERO))
+                        .crossRegionAccessEnabled(true)
                         .overrideConfiguration(
                                 override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()))
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -75,9 +91,7 @@ final class S3Clients {
                         .serviceConfiguration(
                                 S3Configuration.builder().chunkedEncodingEnabled(false).build())
                         .putAuthScheme(new UnsignedPayloadScheme());
-        if (endpoint == null) {
-            builder.crossRegionAccessEnabled(true);
-        } else {
+        if (endpoint != null) {
             // The default chain would ask the EC2 metadata service, and fail elsewhere.
             Region region =
                     new AwsRegionProviderChain(
@@ -87,31 +101,7 @@ final class S3Clients {
                             .getRegion();
             builder.endpointOverride(endpoint).forcePathStyle(true).region(region);
         }
-        S3Config.AccessKey accessKey = config.accessKey();
-        if (accessKey != null) {
-            builder.credentialsProvider(
-                    StaticCredentialsProvider.create(
-                            AwsBasicCredentials.create(accessKey.id(), accessKey.secret())));
-        }
         return builder;
-    }
-
-    private static SdkHttpClient createHttpClient(Duration connectTimeout) {
-        if (ProxyConfiguration.builder().build().host() != null) {
-            // Only the SDK's own connections follow the proxy environment variables.
-            return UrlConnectionHttpClient.builder()
-                    .connectionTimeout(connectTimeout)
-                    .socketTimeout(Duration.ZERO)
-                    .build();
-        }
-        return UrlConnectionHttpClient.create(
-                uri -> {
-                    try {
-                        return new BufferedUploadConnection(uri, connectTimeout);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                });
     }
 
     /**

@@ -7,41 +7,38 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Serves S3 URIs. */
 final class S3ObjectStore implements ObjectStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
-    private static final int MAX_DELETE_KEY_COUNT = 1_000;
 
     private final S3Client client;
     private final S3Requests requests;
     private final S3Uploader uploader;
+    private final S3Deleter deleter;
 
-    S3ObjectStore(S3Client client, S3Config config) {
-        this.client = client;
-        this.requests = new S3Requests(client, config);
-        this.uploader = new S3Uploader(client, requests, config.partBytes());
+    /** {@code uri} is only for the message about an invalid configuration. */
+    S3ObjectStore(S3Config config, String uri) throws StorageException {
+        AwsCredentialsProvider credentials = S3Clients.createCredentialsProvider(config);
+        client = S3Clients.createClient(config, credentials, uri);
+        requests = new S3Requests(client, credentials, config);
+        deleter = new S3Deleter(client, requests);
+        uploader = new S3Uploader(client, requests, config.partBytes());
     }
 
     @Override
@@ -130,7 +127,8 @@ final class S3ObjectStore implements ObjectStore {
                 uri,
                 progress -> {
                     try {
-                        uploader.sendPut(uri, body, "*", progress);
+                        deleter.recordVersionId(
+                                uri, uploader.sendPut(uri, body, "*", progress).versionId());
                         return true;
                     } catch (SdkException | UncheckedIOException e) {
                         if (e instanceof S3Exception refusal
@@ -150,6 +148,7 @@ final class S3ObjectStore implements ObjectStore {
         String key = StorageUris.getKey(uri);
         try (var response = client.getObject(get -> get.bucket(bucket).key(key))) {
             if (response.response().contentLength() != content.length) {
+                response.abort();
                 return false;
             }
             byte[] storedContent = response.readAllBytes();
@@ -167,44 +166,7 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(Collection<String> uris) throws IOException {
-        Map<String, List<String>> urisByBucket =
-                uris.stream().collect(Collectors.groupingBy(StorageUris::getBucket));
-        for (List<String> bucketUris : urisByBucket.values()) {
-            for (List<String> batch :
-                    bucketUris.stream()
-                            .gather(Gatherers.windowFixed(MAX_DELETE_KEY_COUNT))
-                            .toList()) {
-                requests.sendWithRetries(batch.getFirst(), _ -> sendDelete(batch));
-            }
-        }
-    }
-
-    private Object sendDelete(List<String> uris) throws IOException {
-        String bucket = StorageUris.getBucket(uris.getFirst());
-        if (uris.size() == 1) {
-            return client.deleteObject(
-                    delete -> delete.bucket(bucket).key(StorageUris.getKey(uris.getFirst())));
-        }
-        List<ObjectIdentifier> keys =
-                uris.stream()
-                        .map(uri -> ObjectIdentifier.builder().key(StorageUris.getKey(uri)).build())
-                        .toList();
-        var response =
-                client.deleteObjects(
-                        DeleteObjectsRequest.builder()
-                                .bucket(bucket)
-                                .delete(delete -> delete.objects(keys).quiet(true))
-                                .build());
-        // S3 reports the failure of single keys in a response with status 200.
-        if (!response.errors().isEmpty()) {
-            S3Error error = response.errors().getFirst();
-            String uri = "s3://" + bucket + "/" + error.key();
-            IOException failure = new IOException("cannot delete " + uri + ": " + error.code());
-            throw "AccessDenied".equals(error.code())
-                    ? new StoreAccessDeniedException(uri, failure)
-                    : failure;
-        }
-        return response;
+        deleter.deleteObjects(uris);
     }
 
     @Override
@@ -239,9 +201,10 @@ final class S3ObjectStore implements ObjectStore {
         String token = null;
         do {
             ListPage page = listPage(prefix, true, token);
-            deleteObjects(page.objects().stream().map(ObjectInfo::uri).toList());
+            deleter.deleteCurrentVersions(page.objects().stream().map(ObjectInfo::uri).toList());
             token = page.nextToken();
         } while (token != null);
+        deleter.deleteOldVersions(prefix, _ -> true);
     }
 
     @Override

@@ -2,10 +2,11 @@ package io.spotline.storage;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -34,6 +35,11 @@ final class S3ObjectStream extends RangeInputStream {
     // An attempt takes the previous chunk's buffer and response for itself, so an attempt that was
     // abandoned after a timeout shares nothing with its successors.
     private final AtomicReference<@Nullable Chunk> lastChunk = new AtomicReference<>();
+
+    // Includes the responses of abandoned attempts, whose connections the pool would otherwise
+    // keep.
+    private final Set<ResponseInputStream<GetObjectResponse>> openResponses =
+            ConcurrentHashMap.newKeySet();
 
     private volatile boolean isClosed;
 
@@ -65,9 +71,6 @@ final class S3ObjectStream extends RangeInputStream {
                                         progress));
         System.arraycopy(chunk.buffer(), 0, buffer, offset, chunk.byteCount());
         lastChunk.set(chunk);
-        if (isClosed) {
-            close();
-        }
         return chunk.byteCount();
     }
 
@@ -92,9 +95,14 @@ final class S3ObjectStream extends RangeInputStream {
                 }
                 byteCount += readCount;
             }
+            if (objectOffset + byteCount == endOffset) {
+                // Returns the connection to the pool.
+                response.close();
+                openResponses.remove(response);
+            }
             return new Chunk(buffer, byteCount, response);
         } catch (IOException | RuntimeException e) {
-            response.close();
+            abortResponse(response);
             if (byteCount == 0) {
                 throw e;
             }
@@ -120,6 +128,10 @@ final class S3ObjectStream extends RangeInputStream {
             }
             throw e;
         }
+        openResponses.add(response);
+        if (isClosed) {
+            close();
+        }
         // Some S3-compatible servers ignore If-Match or Range.
         GetObjectResponse headers = response.response();
         boolean isExpectedRange =
@@ -129,23 +141,22 @@ final class S3ObjectStream extends RangeInputStream {
                         : headers.contentRange().equals("bytes " + range + "/" + object.length());
         if (!isExpectedRange
                 || !S3ObjectStore.quoteEtag(String.valueOf(headers.eTag())).equals(object.etag())) {
-            response.close();
+            abortResponse(response);
             throw new ObjectChangedException(object.uri(), null);
         }
         return response;
     }
 
-    /** HttpURLConnection closes the socket if more than 256 KiB remain, and never blocks here. */
+    /** Closing a response instead would download the rest of it. */
+    private void abortResponse(ResponseInputStream<GetObjectResponse> response) {
+        openResponses.remove(response);
+        response.abort();
+    }
+
     @Override
-    public void close() throws IOException {
+    public void close() {
         isClosed = true;
-        Chunk chunk = lastChunk.getAndSet(null);
-        if (chunk != null && chunk.response() != null) {
-            try {
-                chunk.response().close();
-            } catch (AbortedException _) {
-                // The SDK throws this on an interrupted thread, after it has closed the response.
-            }
-        }
+        lastChunk.set(null);
+        openResponses.forEach(this::abortResponse);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -27,12 +29,16 @@ final class S3Requests {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long MAX_BACKOFF_MILLIS = 2_000;
     private static final int MAX_PROBE_COUNT = 30;
+    // Long enough for a credentials endpoint to restart, or for a provider to refresh a token.
+    private static final Duration CREDENTIALS_RETRY_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REFUSAL_RETRY_TIMEOUT = Duration.ofMillis(500);
+    private static final Set<String> TOKEN_ERROR_CODES =
+            Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
     private static final Set<String> TRANSIENT_ERROR_CODES =
             Set.of(
                     "RequestTimeout",
                     "IncompleteBody",
                     "BadDigest",
-                    "ExpiredToken",
                     "InternalError",
                     "ServiceUnavailable",
                     "SlowDown",
@@ -48,6 +54,7 @@ final class S3Requests {
     static final class Progress {
         private volatile long lastActivityNanos = System.nanoTime();
         private volatile boolean canStallLonger;
+        private volatile boolean hasCredentials;
 
         void recordActivity() {
             lastActivityNanos = System.nanoTime();
@@ -62,28 +69,42 @@ final class S3Requests {
         }
     }
 
+    /** The credentials provider has failed or has not replied. */
+    private static final class CredentialsException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        CredentialsException(Exception cause) {
+            super("cannot obtain AWS credentials: " + cause.getMessage(), cause);
+        }
+    }
+
+    /** How long a kind of failure is retried, and what it is reported as afterwards. */
+    private record Retry(Duration timeout, StorageException finalFailure) {}
+
     private final S3Client client;
+    private final AwsCredentialsProvider credentials;
     private final S3Config config;
 
-    S3Requests(S3Client client, S3Config config) {
+    S3Requests(S3Client client, AwsCredentialsProvider credentials, S3Config config) {
+        this.credentials = credentials;
         this.client = client;
         this.config = config;
     }
 
     /** Repeats {@code request}, which must be idempotent, until it succeeds or fails for good. */
     <T> T sendWithRetries(String uri, Request<T> request) throws IOException {
-        long deadlineNanos = 0;
+        long firstFailureNanos = 0;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         try {
             for (int attemptIndex = 0; ; attemptIndex++) {
                 try {
                     return sendOnce(uri, request);
                 } catch (IOException | UncheckedIOException | SdkException e) {
-                    throwIfPermanent(uri, e);
+                    Retry retry = classifyFailure(uri, e);
                     if (attemptIndex == 0) {
-                        deadlineNanos = System.nanoTime() + config.retryTimeout().toNanos();
-                    } else if (System.nanoTime() - deadlineNanos > 0) {
-                        throw new StoreUnavailableException(uri, e);
+                        firstFailureNanos = System.nanoTime();
+                    } else if (System.nanoTime() - firstFailureNanos > retry.timeout().toNanos()) {
+                        throw retry.finalFailure();
                     }
                     LOGGER.debug("Retrying a request for {}: {}", uri, e.toString());
                 }
@@ -103,7 +124,12 @@ final class S3Requests {
             throw new InterruptedException();
         }
         Progress progress = new Progress();
-        FutureTask<T> task = new FutureTask<>(() -> request.send(progress));
+        FutureTask<T> task =
+                new FutureTask<>(
+                        () -> {
+                            resolveCredentials(progress);
+                            return request.send(progress);
+                        });
         Thread.startVirtualThread(task);
         try {
             return awaitResult(uri, task, progress);
@@ -111,6 +137,16 @@ final class S3Requests {
             throw ParallelTransfers.unwrapFailure(e);
         } finally {
             task.cancel(true);
+        }
+    }
+
+    /** The SDK then finds them cached. It would not tell a provider's error from the store's. */
+    private void resolveCredentials(Progress progress) throws CredentialsException {
+        try {
+            credentials.resolveCredentials();
+            progress.hasCredentials = true;
+        } catch (RuntimeException e) {
+            throw new CredentialsException(e);
         }
     }
 
@@ -134,8 +170,10 @@ final class S3Requests {
                     startNanos = System.nanoTime();
                     probeCount++;
                 } else {
-                    throw new SocketTimeoutException(
-                            "no progress within stallTimeout=" + config.stallTimeout());
+                    var timeout =
+                            new SocketTimeoutException(
+                                    "no progress within stallTimeout=" + config.stallTimeout());
+                    throw progress.hasCredentials ? timeout : new CredentialsException(timeout);
                 }
             }
         }
@@ -150,43 +188,53 @@ final class S3Requests {
         }
     }
 
-    private static void throwIfPermanent(String uri, Exception failure) throws StorageException {
-        switch (failure) {
+    /** Throws if a retry cannot succeed. */
+    private Retry classifyFailure(String uri, Exception failure) throws StorageException {
+        return switch (failure) {
             case StorageException e -> throw e;
-            case AwsServiceException e -> {
-                int status = e.statusCode();
-                if (status == 408
-                        || status == 429
-                        || (status >= 500 && status != 501)
-                        || e.isClockSkewException()
-                        || TRANSIENT_ERROR_CODES.contains(getErrorCode(e))) {
-                    return;
-                }
-                throw switch (status) {
-                    case 401, 403 -> new StoreAccessDeniedException(uri, e);
-                    case 404 ->
-                            new ObjectNotFoundException(
-                                    getErrorCode(e).equals("NoSuchBucket")
-                                            ? "s3://" + StorageUris.getBucket(uri)
-                                            : uri,
-                                    e);
-                    default ->
-                            new StorageException(
-                                    uri,
-                                    "the store refused a request for "
-                                            + uri
-                                            + ": "
-                                            + e.getMessage(),
-                                    e);
-                };
-            }
-            default -> {
-                // The SDK has no exception class for this case.
-                if (String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")) {
-                    throw new StoreAccessDeniedException(uri, failure);
-                }
-            }
-        }
+            case CredentialsException e -> retryDenial(uri, e, CREDENTIALS_RETRY_TIMEOUT);
+            case AwsServiceException e when isTokenError(e) ->
+                    retryDenial(uri, e, CREDENTIALS_RETRY_TIMEOUT);
+            case AwsServiceException e when !isTransient(e) ->
+                    switch (e.statusCode()) {
+                        case 401, 403 -> retryDenial(uri, e, REFUSAL_RETRY_TIMEOUT);
+                        case 404 ->
+                                throw new ObjectNotFoundException(
+                                        getErrorCode(e).equals("NoSuchBucket")
+                                                ? "s3://" + StorageUris.getBucket(uri)
+                                                : uri,
+                                        e);
+                        default ->
+                                throw new StorageException(
+                                        uri,
+                                        "the store refused a request for "
+                                                + uri
+                                                + ": "
+                                                + e.getMessage(),
+                                        e);
+                    };
+            default ->
+                    new Retry(config.retryTimeout(), new StoreUnavailableException(uri, failure));
+        };
+    }
+
+    private static Retry retryDenial(String uri, Exception failure, Duration timeout) {
+        return new Retry(timeout, new StoreAccessDeniedException(uri, failure));
+    }
+
+    /** The reply to a HEAD has no body, so it reports an expired token as a bare status 400. */
+    private static boolean isTokenError(AwsServiceException e) {
+        return TOKEN_ERROR_CODES.contains(getErrorCode(e))
+                || (e.statusCode() == 400 && getErrorCode(e).isEmpty());
+    }
+
+    private static boolean isTransient(AwsServiceException e) {
+        int status = e.statusCode();
+        return status == 408
+                || status == 429
+                || (status >= 500 && status != 501)
+                || e.isClockSkewException()
+                || TRANSIENT_ERROR_CODES.contains(getErrorCode(e));
     }
 
     /** Returns S3's error code, or an empty string if the response had no body. */

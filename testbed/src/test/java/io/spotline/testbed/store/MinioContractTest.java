@@ -2,23 +2,55 @@ package io.spotline.testbed.store;
 
 import static io.spotline.testbed.store.StoreFixtures.ACCESS_KEY;
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
 import io.spotline.testsupport.MinioServer;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** Runs if {@code minio} is on the PATH. */
 class MinioContractTest extends ObjectStoreContract {
+    private URI endpoint;
+
+    @Test
+    void deletesEveryVersionInAVersionedBucket() throws IOException {
+        try (S3Client client = StoreFixtures.createSdkClient(endpoint)) {
+            client.createBucket(request -> request.bucket("versioned"));
+            client.putBucketVersioning(
+                    request ->
+                            request.bucket("versioned")
+                                    .versioningConfiguration(
+                                            versioning -> versioning.status("Enabled")));
+            for (String key :
+                    List.of("job/a b+", "job/a b+", "job/2", "job2", "x/1", "x/10", "y/2")) {
+                store.putBytes("s3://versioned/" + key, new byte[1]);
+            }
+
+            store.deletePrefix("s3://versioned/job");
+            store.deleteObjects(List.of("s3://versioned/x/1", "s3://versioned/y/2"));
+
+            var listing = client.listObjectVersions(request -> request.bucket("versioned"));
+            assertThat(listing.versions())
+                    .extracting(ObjectVersion::key)
+                    .containsExactly("job2", "x/10");
+            assertThat(listing.deleteMarkers()).isEmpty();
+        }
+    }
+
     @Override
     Backend startBackend(Path directory) throws Exception {
         assumeTrue(MinioServer.isInstalled(), "minio is not on PATH");
-        URI endpoint = URI.create("http://127.0.0.1:" + FreePorts.findPorts(1));
+        endpoint = URI.create("http://127.0.0.1:" + FreePorts.findPorts(1));
         MinioServer server = MinioServer.startServer(directory, endpoint, ACCESS_KEY, "data");
         try (S3Client client = StoreFixtures.createSdkClient(endpoint)) {
             waitUntil("MinIO serves the bucket", () -> canListBucket(client));

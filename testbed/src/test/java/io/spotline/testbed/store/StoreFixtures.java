@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
@@ -42,7 +43,7 @@ final class StoreFixtures {
     /** Returns an SDK client with default settings, which sends aws-chunked bodies. */
     static S3Client createSdkClient(URI endpoint) {
         return S3Client.builder()
-                .endpointOverride(endpoint)
+                .endpointOverride(Objects.requireNonNull(endpoint, "endpoint"))
                 .forcePathStyle(true)
                 .region(Region.US_EAST_1)
                 .credentialsProvider(

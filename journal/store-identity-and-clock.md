@@ -1,0 +1,32 @@
+# Stores and clocks that a coordinator cannot trust
+
+These options were compared by reasoning; only the chosen ones were built.
+
+## An unmounted store
+
+The bare mount point accepted a log entry. After the remount the log had a gap, at which a recovery's search stopped.
+
+| Option | Verdict |
+| --- | --- |
+| A new identity object | Stores of 0.1.0 lack it, and creating it on demand would also create it in a mount point. |
+| Require the previous log entry | Protects neither jars nor reads, and an earlier stray entry satisfies it. |
+| **The group's descriptor** | Chosen. Every store has it, and it holds a random id. Checked around each request to a directory; on S3 before each conditional PUT and by the probe. |
+
+Wrong first version: it compared the descriptor's bytes, which include the format version of the release that wrote it. A worker
+does not know the descriptor, and checks for its job's jar around a checkpoint upload instead.
+
+## A leader without the store
+
+Stepping down unconditionally would rotate the leadership throughout a real outage, and a new leader cannot report jobs until it has
+read the log. So the leader asks its followers to write to the store, and transfers only after four successes in a row.
+
+## Clock skew
+
+| Option | Verdict |
+| --- | --- |
+| Resume from the last record's time | Omits failovers and outages from the wall time. |
+| The median of the members' clocks | Wrong if the skewed member was the one that accepted the job. |
+| **Followers extrapolate the time in each Raft entry** | Chosen. Exact to the replication delay. A stored offset covers a restart of the whole group. |
+
+A leader without unfinished jobs returns to its system clock, so that an error does not persist. A system clock that is stepped
+forward while the whole group is down cannot be told from a longer outage.
