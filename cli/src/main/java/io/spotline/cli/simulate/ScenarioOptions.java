@@ -10,6 +10,7 @@ import io.spotline.testbed.simulation.ControlProfile;
 import io.spotline.testbed.simulation.FleetProfile;
 import io.spotline.testbed.simulation.History;
 import io.spotline.testbed.simulation.JobProfile;
+import io.spotline.testbed.simulation.NetworkProfile;
 import io.spotline.testbed.simulation.Scenario;
 import io.spotline.testbed.simulation.StoreProfile;
 import io.spotline.testbed.simulation.TraceSource;
@@ -21,9 +22,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The job, the cluster and the adjustments of traces. The defaults are the full-size night. */
+/** The job, the cluster and the adjustments of traces. The defaults are the full-size job. */
 final class ScenarioOptions {
     private static final FleetProfile FLEET = FleetProfile.FULL_SIZE;
     private static final ControlProfile CONTROL = ControlProfile.FULL_SIZE;
@@ -35,7 +37,7 @@ final class ScenarioOptions {
             names = "--job-report",
             paramLabel = "FILE",
             description =
-                    "Simulates the completed job of this JSON report. Default: the full-size night.")
+                    "Simulates the completed job of this JSON report. Default: the full-size job.")
     private @Nullable Path jobReportPath;
 
     @Option(
@@ -66,26 +68,7 @@ final class ScenarioOptions {
             description = "Per worker, such as 100g. Default: 600 GB.")
     private long diskBudgetBytes = (long) FLEET.diskBudgetBytes();
 
-    @Option(
-            names = "--link-bandwidth",
-            paramLabel = "MB_PER_S",
-            converter = PositiveNumber.class,
-            description = "Per worker. Default: 1250.")
-    private double linkMegabytesPerSecond = FLEET.linkBytesPerSecond() / 1e6;
-
-    @Option(
-            names = "--copy-bandwidth",
-            paramLabel = "MB_PER_S",
-            converter = PositiveNumber.class,
-            description = "The limit of peer copies per worker. Default: 500.")
-    private double copyMegabytesPerSecond = FLEET.copyBytesPerSecond() / 1e6;
-
-    @Option(
-            names = "--copy-cpu",
-            paramLabel = "S_PER_GB",
-            converter = PositiveNumber.class,
-            description = "CPU seconds per copied GB. Default: 2.5.")
-    private double copyCpuSecondsPerGigabyte = FLEET.copyCpuSecondsPerByte() * 1e9;
+    @Mixin private NetworkOptions networkOptions = new NetworkOptions();
 
     @Option(
             names = "--store-bandwidth",
@@ -159,14 +142,14 @@ final class ScenarioOptions {
             names = "--history-nights",
             paramLabel = "N",
             converter = PositiveCount.class,
-            description = "First simulates N earlier nights, from which the policy learns.")
-    private int historyNightCount;
+            description = "First simulates N earlier trials, from which the policy learns.")
+    private int historyTrialCount;
 
     @Option(
             names = "--history-trace",
             paramLabel = "TRACE",
             description =
-                    "The profile or file of the earlier nights. Default: that of the night itself.")
+                    "The profile or file of the earlier trials. Default: that of the trial itself.")
     private @Nullable String historyTraceName;
 
     @Option(
@@ -176,18 +159,17 @@ final class ScenarioOptions {
     private boolean autoscales;
 
     Scenario createBaseline(boolean isShared) throws IOException {
+        NetworkProfile network = networkOptions.createProfile();
         JobProfile job =
                 jobReportPath == null
-                        ? JobProfile.createFullSizeNight(isShared)
-                        : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath));
+                        ? JobProfile.createFullSize(isShared)
+                        : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath), network);
         FleetProfile fleet =
                 new FleetProfile(
                         workerCount,
                         slotCount,
                         (double) diskBudgetBytes,
-                        linkMegabytesPerSecond * 1e6,
-                        Math.min(copyMegabytesPerSecond, linkMegabytesPerSecond) * 1e6,
-                        copyCpuSecondsPerGigabyte / 1e9,
+                        network,
                         toSeconds(startupDelay),
                         toSeconds(warmup));
         if (autoscales) {
@@ -250,7 +232,7 @@ final class ScenarioOptions {
     History createHistory(RevocationStatistics initialStatistics) throws IOException {
         return new History(
                 initialStatistics,
-                historyNightCount,
+                historyTrialCount,
                 historyTraceName == null ? null : createTraceSource(historyTraceName));
     }
 

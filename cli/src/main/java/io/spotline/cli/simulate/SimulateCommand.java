@@ -32,11 +32,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Simulates one night. */
+/** Simulates one trial. */
 @Command(
         name = "simulate",
         description = {
-            "Simulates one job with the production scheduler, by default the full-size night.",
+            "Simulates one job with the production scheduler, by default the full-size job.",
             "--trace also accepts calm, steady, peak, crash and shift, which are generated from --seed."
         })
 public final class SimulateCommand implements Callable<Integer> {
@@ -78,7 +78,7 @@ public final class SimulateCommand implements Callable<Integer> {
                         .computeStatistics(baseline, traces);
         Simulation simulation =
                 new Simulation(
-                        baseline.withNight(
+                        baseline.withTrial(
                                 policyOption.getPolicy(),
                                 traces.traceOfSeed().apply(seed),
                                 statistics,
@@ -115,19 +115,21 @@ public final class SimulateCommand implements Callable<Integer> {
                 .addRow(
                         "  price-weighted",
                         formatSeconds(measurements.priceWeightedWorkerSeconds()))
-                .addRow("busy slots", formatShare(measurements.busySlotShare()))
+                .addRow("busy slots", formatFraction(measurements.busySlotShare()))
                 .addRow("repeated tasks", measurements.repeatedTaskCount())
                 .addRow(
                         "checkpoint pending",
                         formatSeconds(measurements.checkpointPendingSeconds()))
-                .addRow("  store utilization", formatShare(measurements.pendingStoreUtilization()))
+                .addRow(
+                        "  store utilization",
+                        formatFraction(measurements.pendingStoreUtilization()))
                 .addRow("  most uploads at once", measurements.peakUploadCount())
                 .addRow("wasted uploads", formatBytes(measurements.wastedUploadBytes()))
                 .addRow("peak disk", formatBytes((double) measurements.peakDiskBytes()))
                 .formatTable();
     }
 
-    private static String formatShare(double share) {
-        return String.format(Locale.ROOT, "%.1f%%", 100 * share);
+    private static String formatFraction(double fraction) {
+        return String.format(Locale.ROOT, "%.1f%%", 100 * fraction);
     }
 }

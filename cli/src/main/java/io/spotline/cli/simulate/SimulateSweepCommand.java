@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Simulates many nights, and compares them with the failure-free baseline. */
+/** Simulates many trials, and compares them with the failure-free baseline. */
 @Command(
         name = "simulate-sweep",
         description =
@@ -63,7 +63,7 @@ public final class SimulateSweepCommand implements Callable<Integer> {
             names = "--seeds",
             paramLabel = "N",
             converter = PositiveCount.class,
-            description = "The number of nights per trace. Default: 3.")
+            description = "The number of trials per trace. Default: 3.")
     private int seedCount = 3;
 
     @Option(names = "--first-seed", paramLabel = "N", description = "Default: 1.")
@@ -83,7 +83,7 @@ public final class SimulateSweepCommand implements Callable<Integer> {
     @Option(
             names = "--report",
             paramLabel = "FILE",
-            description = "Writes the summaries and every night as JSON.")
+            description = "Writes the summaries and every trial as JSON.")
     private @Nullable Path reportPath;
 
     @Mixin private ScenarioOptions options = new ScenarioOptions();
@@ -153,7 +153,7 @@ public final class SimulateSweepCommand implements Callable<Integer> {
                     Formats.formatBytes(summary.copiedBytes().mean()));
         }
         return table.formatTable()
-                + "Simulated. Cells are p95 / worst; an unfinished night counts up to the time limit.\n";
+                + "Simulated. Cells are p95 / worst; an unfinished trial counts up to the time limit.\n";
     }
 
     private static String formatDistribution(SweepSummary.Distribution distribution, double unit) {

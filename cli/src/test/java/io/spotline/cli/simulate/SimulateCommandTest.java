@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SimulateCommandTest {
-    /** The full-size night, reduced to 25 tasks per stage. */
-    private static final String SMALL_NIGHT = "--data-scale=1e-6 --workers=8 --cores=1";
+    /** The full-size job, reduced to 25 tasks per stage. */
+    private static final String SMALL_JOB = "--data-scale=1e-6 --workers=8 --cores=1";
 
     @TempDir Path directory;
 
@@ -27,7 +27,7 @@ class SimulateCommandTest {
     void writesAReportThatServesAsAProfile() throws IOException {
         Path firstPath = directory.resolve("first.json");
         Path secondPath = directory.resolve("second.json");
-        assertThat(runCommand("simulate --trace=none " + SMALL_NIGHT, "--report=" + firstPath))
+        assertThat(runCommand("simulate --trace=none " + SMALL_JOB, "--report=" + firstPath))
                 .isZero();
         assertThat(
                         runCommand(
@@ -57,7 +57,7 @@ class SimulateCommandTest {
         assertThat(
                         runCommand(
                                 "simulate-sweep --traces=calm,none --policies=lineage,copies-2 --seeds=2 "
-                                        + SMALL_NIGHT,
+                                        + SMALL_JOB,
                                 "--report=" + reportPath))
                 .isZero();
         JsonArray summaries = JsonParser.parseString(Files.readString(reportPath)).getAsJsonArray();

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts a tenure from the decision log, and then copies committed records to it on request. */
-final class DecisionWriter {
+final class DecisionWriter implements RecordFeed.DecisionFlusher {
     private static final Logger LOG = LoggerFactory.getLogger(DecisionWriter.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration DEFERRED_FLUSH_INTERVAL = Duration.ofMillis(500);
@@ -127,7 +127,8 @@ final class DecisionWriter {
         }
     }
 
-    synchronized void requestFlush() {
+    @Override
+    public synchronized void requestFlush() {
         isFlushRequested = true;
         notifyAll();
     }
@@ -136,7 +137,8 @@ final class DecisionWriter {
      * Has the record with {@code sequence} logged soon. Nothing waits for it, but a recovery keeps
      * only the partitions that derive from logged records, and waits only for logged workers.
      */
-    void requestDeferredFlush(long sequence) {
+    @Override
+    public void requestDeferredFlush(long sequence) {
         deferredSequence = sequence;
     }
 
@@ -177,7 +179,8 @@ final class DecisionWriter {
         return runningFlush;
     }
 
-    long getLoggedSequence() {
+    @Override
+    public long getLoggedSequence() {
         return loggedSequence;
     }
 

@@ -15,21 +15,30 @@ import java.util.function.Consumer;
  * uploads of a job that a recovery has dropped. Of a job that ended before the tenure, only the
  * final report is delivered.
  */
-final class RecordFeed {
-    private final DecisionWriter decisions;
+public final class RecordFeed {
+    /** Copies committed records to the decision log. */
+    public interface DecisionFlusher {
+        long getLoggedSequence();
+
+        void requestFlush();
+
+        void requestDeferredFlush(long sequence);
+    }
+
+    private final DecisionFlusher decisions;
     private final Consumer<MetadataRecord> receiver;
     private final Set<Long> unfinishedJobIds = new HashSet<>();
     private final Queue<StateRecord> heldRecords = new ArrayDeque<>();
     private long deliveredSequence;
     private long resolvedSequence;
 
-    RecordFeed(DecisionWriter decisions, Consumer<MetadataRecord> receiver) {
+    public RecordFeed(DecisionFlusher decisions, Consumer<MetadataRecord> receiver) {
         this.decisions = decisions;
         this.receiver = receiver;
     }
 
     /** Skips records that were passed before, and releases held ones that have been logged. */
-    void deliverRecords(List<StateRecord> records) {
+    public void deliverRecords(List<StateRecord> records) {
         // A cancellation in records must not overtake its submission.
         releaseLoggedRecords();
         for (StateRecord committed : records) {
@@ -58,7 +67,7 @@ final class RecordFeed {
         releaseLoggedRecords();
     }
 
-    void releaseLoggedRecords() {
+    public void releaseLoggedRecords() {
         while (!heldRecords.isEmpty()
                 && heldRecords.element().getSequence() <= decisions.getLoggedSequence()) {
             deliverRecord(heldRecords.remove().getRecord());

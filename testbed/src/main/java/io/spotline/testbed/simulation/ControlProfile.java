@@ -7,7 +7,7 @@ package io.spotline.testbed.simulation;
  * @param messageSeconds the longest one-way delay of a worker's connection
  * @param detectionSeconds the time from a worker's silent loss to the end of its connection
  * @param commitSeconds the time to replicate a record
- * @param decisionLogSeconds the longest further delay of a {@code checkpoint_saved} record
+ * @param decisionLogSeconds the longest further delay of a record that waits for the decision log
  * @param electionSeconds the time without a leader; workers take as long again to register
  */
 public record ControlProfile(

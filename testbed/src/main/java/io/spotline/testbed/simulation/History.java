@@ -7,24 +7,24 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the policy knows before a night.
+ * What the policy knows before a trial.
  *
- * @param initialStatistics the statistics before the earlier nights
- * @param nightCount the number of earlier nights to simulate with the adaptive policy
- * @param traces the traces of those nights, or null for those of the night itself
+ * @param initialStatistics the statistics before the earlier trials
+ * @param trialCount the number of earlier trials to simulate with the adaptive policy
+ * @param traces the traces of those trials, or null for those of the trial itself
  */
 public record History(
-        RevocationStatistics initialStatistics, int nightCount, @Nullable TraceSource traces) {
-    /** Earlier nights use seeds from here upward, apart from those of the judged nights. */
+        RevocationStatistics initialStatistics, int trialCount, @Nullable TraceSource traces) {
+    /** Earlier trials use seeds from here upward, apart from those of the judged trials. */
     private static final long FIRST_SEED = 1_000_000_001;
 
-    /** Simulates the earlier nights of {@code baseline}'s job, and returns the final statistics. */
-    public RevocationStatistics computeStatistics(Scenario baseline, TraceSource nightTraces) {
+    /** Simulates the earlier trials of {@code baseline}'s job, and returns the final statistics. */
+    public RevocationStatistics computeStatistics(Scenario baseline, TraceSource trialTraces) {
         RevocationStatistics statistics = initialStatistics;
-        for (long seed = FIRST_SEED; seed < FIRST_SEED + nightCount; seed++) {
-            Trace trace = Objects.requireNonNullElse(traces, nightTraces).traceOfSeed().apply(seed);
-            Scenario night = baseline.withNight(PolicyKind.ADAPTIVE, trace, statistics, seed);
-            statistics = new Simulation(night).runJob().statistics();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + trialCount; seed++) {
+            Trace trace = Objects.requireNonNullElse(traces, trialTraces).traceOfSeed().apply(seed);
+            Scenario trial = baseline.withTrial(PolicyKind.ADAPTIVE, trace, statistics, seed);
+            statistics = new Simulation(trial).runJob().statistics();
         }
         return statistics;
     }

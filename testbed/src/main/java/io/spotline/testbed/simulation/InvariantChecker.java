@@ -36,7 +36,7 @@ final class InvariantChecker {
         this.cluster = cluster;
     }
 
-    void noteElection() {
+    void recordElection() {
         electionMicros = cluster.clock.getNowMicros();
         shortageStartSeconds.clear();
     }

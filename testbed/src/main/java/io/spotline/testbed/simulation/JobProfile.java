@@ -1,37 +1,57 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageInputReport;
 import io.spotline.protocol.message.StageReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 
 /** The graph, sizes and task times of a job. The stages are in topological order. */
 public record JobProfile(String name, List<StageProfile> stages) {
-    private static final int NIGHT_STAGE_COUNT = 45;
-    private static final int NIGHT_TASK_COUNT = 25_600;
-    private static final double NIGHT_TASK_SECONDS = 26;
+    private static final int FULL_SIZE_STAGE_COUNT = 45;
+    private static final double FULL_SIZE_IDEAL_SECONDS = 8000;
+    private static final double UNCOMPRESSED_INPUT_BYTES = 30e12;
+    private static final int INPUT_OBJECT_COUNT = 64;
     private static final double COMPRESSED_INPUT_BYTES = 7.5e12;
     private static final double MAX_DERIVED_SPREAD = 0.5;
 
+    /** The spread of tasks that read many hash buckets. */
+    private static final double SHUFFLE_SPREAD = 0.05;
+
+    /** A worker starts a stage by fetching for one running and one queued task per slot. */
+    private static final int INITIAL_FETCHES_PER_SLOT = 2;
+
     /**
-     * Returns the full-size night: a chain of 45 all-to-all stages of 1 to 7 TB that reads 30 TB,
-     * or 7.5 TB if {@code isInputCompressed}, and writes 300 GB.
+     * Returns the full-size job: a chain of 45 all-to-all stages of 1 to 7 TB that reads 30 TB, or
+     * 7.5 TB if {@code isInputCompressed}, and writes 300 GB. Its ideal time on {@link
+     * FleetProfile#FULL_SIZE} is 8,000 s.
      */
-    public static JobProfile createFullSizeNight(boolean isInputCompressed) {
+    public static JobProfile createFullSize(boolean isInputCompressed) {
         Random sizes = new Random(7);
         List<StageProfile> stages = new ArrayList<>();
-        double inputBytes = isInputCompressed ? COMPRESSED_INPUT_BYTES : 30e12;
-        for (int index = 0; index < NIGHT_STAGE_COUNT; index++) {
+        double inputBytes = isInputCompressed ? COMPRESSED_INPUT_BYTES : UNCOMPRESSED_INPUT_BYTES;
+        FleetProfile fleet = FleetProfile.FULL_SIZE;
+        double stageSeconds =
+                FULL_SIZE_IDEAL_SECONDS
+                        * fleet.workerCount()
+                        * fleet.slotCount()
+                        / FULL_SIZE_STAGE_COUNT;
+        for (int index = 0; index < FULL_SIZE_STAGE_COUNT; index++) {
             boolean isSource = index == 0;
-            boolean isSink = index == NIGHT_STAGE_COUNT - 1;
+            boolean isSink = index == FULL_SIZE_STAGE_COUNT - 1;
             double intermediateBytes =
                     isSource ? COMPRESSED_INPUT_BYTES : 1e12 + 6e12 * sizes.nextDouble();
             double outputBytes = isSink ? 300e9 : intermediateBytes;
@@ -42,19 +62,19 @@ public record JobProfile(String name, List<StageProfile> stages) {
                                     ? List.of()
                                     : List.of(createInput(index - 1, InputKind.INPUT_KIND_SHUFFLE)),
                             isSink ? OutputKind.OUTPUT_KIND_SINK : OutputKind.OUTPUT_KIND_SHUFFLED,
-                            NIGHT_TASK_COUNT,
+                            isSource ? planSourceTaskCount(UNCOMPRESSED_INPUT_BYTES) : 0,
                             isSource ? inputBytes : 0,
                             outputBytes,
                             outputBytes,
-                            NIGHT_TASK_COUNT * NIGHT_TASK_SECONDS,
-                            0.3,
+                            stageSeconds,
+                            SHUFFLE_SPREAD,
                             0));
         }
-        return new JobProfile("full-size-night", stages);
+        return new JobProfile("full-size", stages);
     }
 
-    /** Returns the profile of a completed job. */
-    public static JobProfile fromReport(JobReport report) {
+    /** Returns the profile of a job that has completed on {@code network}. */
+    public static JobProfile fromReport(JobReport report, NetworkProfile network) {
         if (!report.getState().equals(JobStates.COMPLETED) || report.getStagesCount() == 0) {
             throw new IllegalArgumentException(
                     "the report has state='%s' and %d stages; expected a completed job with stages"
@@ -62,7 +82,7 @@ public record JobProfile(String name, List<StageProfile> stages) {
         }
         List<StageProfile> stages = new ArrayList<>();
         for (StageReport stage : report.getStagesList()) {
-            stages.add(createStageProfile(stage, stages.size()));
+            stages.add(createStageProfile(report, stage, stages.size(), network));
         }
         return new JobProfile(report.getName(), stages);
     }
@@ -77,27 +97,30 @@ public record JobProfile(String name, List<StageProfile> stages) {
         }
         List<StageProfile> scaledStages = new ArrayList<>();
         for (StageProfile stage : stages) {
-            double growth = (double) chooseTaskCount(stage, dataScale) / chooseTaskCount(stage, 1);
-            int taskCount =
-                    Math.clamp(
-                            Math.round(stage.taskCount() * growth),
-                            1,
-                            computeMaxTaskCount(stage.inputs(), scaledStages));
+            double growth =
+                    (double)
+                                    PartitionCounts.chooseTaskCount(
+                                            (long) (stage.sourceBytes() * dataScale))
+                            / PartitionCounts.chooseTaskCount((long) stage.sourceBytes());
+            int sourceTaskCount =
+                    stage.isSource()
+                            ? Math.clamp(
+                                    Math.round(stage.sourceTaskCount() * growth),
+                                    1,
+                                    PartitionCounts.MAX_TASK_COUNT)
+                            : 0;
             scaledStages.add(
                     new StageProfile(
                             stage.name(),
                             stage.inputs(),
                             stage.outputKind(),
-                            taskCount,
+                            sourceTaskCount,
                             stage.sourceBytes() * dataScale,
                             stage.rawBytes() * dataScale,
                             stage.storedBytes() * dataScale,
                             stage.computeSeconds() * dataScale,
                             stage.spread(),
-                            stage.slowestTaskSeconds()
-                                    * dataScale
-                                    * stage.taskCount()
-                                    / taskCount));
+                            stage.slowestTaskFactor()));
         }
         return new JobProfile(name, scaledStages);
     }
@@ -106,30 +129,51 @@ public record JobProfile(String name, List<StageProfile> stages) {
         return StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
     }
 
-    /** A stage never has more tasks than its narrow inputs have partitions. */
-    static int computeMaxTaskCount(List<StageInput> inputs, List<StageProfile> earlierStages) {
-        int narrowPartitionCount =
-                inputs.stream()
-                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_NARROW)
-                        .mapToInt(input -> earlierStages.get(input.getStageIndex()).taskCount())
-                        .sum();
-        return narrowPartitionCount > 0
-                ? Math.min(narrowPartitionCount, PartitionCounts.MAX_TASK_COUNT)
-                : PartitionCounts.MAX_TASK_COUNT;
+    private static int planSourceTaskCount(double inputBytes) {
+        Source source = Source.newBuilder().setGlob("s3://input/*").setSplittable(true).build();
+        InputSplit object =
+                InputSplit.newBuilder()
+                        .setUri("s3://input/reads.txt")
+                        .setObjectLength((long) (inputBytes / INPUT_OBJECT_COUNT))
+                        .build();
+        try {
+            return SplitPlanner.planTasks(
+                            source,
+                            Collections.nCopies(INPUT_OBJECT_COUNT, object),
+                            (_, byteCount) -> new byte[byteCount])
+                    .size();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
-    private int chooseTaskCount(StageProfile stage, double dataScale) {
-        double inputBytes = stage.sourceBytes();
-        for (StageInput input : stage.inputs()) {
-            if (input.getKind() == InputKind.INPUT_KIND_NARROW
-                    || input.getKind() == InputKind.INPUT_KIND_SHUFFLE) {
-                inputBytes += stages.get(input.getStageIndex()).rawBytes();
+    /**
+     * Estimates the part of {@code stage}'s reported compute time in which its tasks waited for the
+     * CPU because of shuffle fetches. The simulation adds that time again.
+     */
+    private static double estimateFetchDelaySeconds(
+            JobReport report, StageReport stage, List<StageInput> inputs, NetworkProfile network) {
+        double wallSeconds = Math.max(report.getWallSeconds(), 1e-6);
+        double workerCount = report.getBilledWorkerSeconds() / wallSeconds;
+        double slotCount = report.getBilledSlotSeconds() / wallSeconds;
+        double cpuSeconds = 0;
+        for (StageInput input : inputs) {
+            if (input.getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+                StageReport producer = report.getStages(input.getStageIndex());
+                cpuSeconds +=
+                        network.computeFetchCpuSeconds(
+                                producer.getStoredBytes(),
+                                stage.getTaskCount()
+                                        * Math.min(workerCount, producer.getTaskCount()));
             }
         }
-        return PartitionCounts.chooseTaskCount((long) (inputBytes * dataScale));
+        double overlapFraction = 1 - INITIAL_FETCHES_PER_SLOT * slotCount / stage.getTaskCount();
+        return Math.clamp(
+                cpuSeconds * overlapFraction, 0, Math.max(0, stage.getComputeSeconds()) * 2 / 3);
     }
 
-    private static StageProfile createStageProfile(StageReport stage, int stageIndex) {
+    private static StageProfile createStageProfile(
+            JobReport report, StageReport stage, int stageIndex, NetworkProfile network) {
         int taskCount = stage.getTaskCount();
         if (taskCount < 1 || taskCount > PartitionCounts.MAX_TASK_COUNT) {
             throw new IllegalArgumentException(
@@ -147,6 +191,11 @@ public record JobProfile(String name, List<StageProfile> stages) {
             inputs.add(createInput(input.getStageIndex(), InputKind.valueOf(kindName)));
         }
         double meanSeconds = Math.max(stage.getComputeSeconds() / taskCount, 1e-6);
+        // The longest task probably ran on one of the slowest workers.
+        double slowestTaskFactor =
+                stage.getMaxTaskSeconds() / meanSeconds * network.computeSpeed(0);
+        boolean readsShuffle =
+                inputs.stream().anyMatch(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE);
         return new StageProfile(
                 stage.getName(),
                 inputs,
@@ -155,8 +204,12 @@ public record JobProfile(String name, List<StageProfile> stages) {
                 stage.getSourceBytes(),
                 stage.getRawBytes(),
                 stage.getStoredBytes(),
-                stage.getComputeSeconds(),
-                Math.clamp(stage.getMaxTaskSeconds() / meanSeconds - 1, 0, MAX_DERIVED_SPREAD),
-                stage.getMaxTaskSeconds());
+                stage.getComputeSeconds()
+                        - estimateFetchDelaySeconds(report, stage, inputs, network),
+                Math.clamp(
+                        slowestTaskFactor - 1,
+                        0,
+                        readsShuffle ? SHUFFLE_SPREAD : MAX_DERIVED_SPREAD),
+                slowestTaskFactor);
     }
 }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LocationTable {
     private record Waiter(InputRange range, long fetchEndMicros, Runnable onAvailable) {}
 
+    final ShuffleHolders shuffleHolders;
+
     private final SimulatedCluster cluster;
     private final SimulatedStage stage;
 
@@ -53,8 +55,13 @@ final class LocationTable {
         this.cluster = cluster;
         this.stage = stage;
         this.reader = reader;
+        shuffleHolders = new ShuffleHolders(cluster.clock, stage.partitions.length);
         primaryHolders = new @Nullable SimulatedWorker[stage.partitions.length];
         alternateHolders = new @Nullable SimulatedWorker[stage.partitions.length];
+    }
+
+    @Nullable SimulatedWorker getPrimaryHolder(int partitionIndex) {
+        return primaryHolders[partitionIndex];
     }
 
     void addReference() {
@@ -89,6 +96,7 @@ final class LocationTable {
             if (primaryHolder == null
                     || primaryHolder != primaryHolders[partitionIndex]
                     || alternateHolder != alternateHolders[partitionIndex]) {
+                shuffleHolders.movePartition(primaryHolders[partitionIndex], primaryHolder);
                 primaryHolders[partitionIndex] = primaryHolder;
                 alternateHolders[partitionIndex] = alternateHolder;
                 refreshPartition(partitionIndex);

@@ -6,11 +6,11 @@ package io.spotline.testbed.simulation;
  *
  * @param billedWorkerSeconds the lifetime of worker processes, which ends at their death rather
  *     than at its detection
- * @param busySlotShare the share of billed slot time in which a task held the slot
+ * @param busySlotShare the fraction of billed slot time in which a task held the slot
  * @param repeatedTaskCount successful attempts of tasks that had succeeded before
  * @param wastedUploadBytes uploaded bytes that belong to no saved checkpoint
  * @param checkpointPendingSeconds time between a checkpoint's first upload and its last one
- * @param pendingStoreUtilization the used share of the store's cap in that time
+ * @param pendingStoreUtilization the used fraction of the store's cap in that time
  * @param meanUploadCount the mean number of uploads in flight in that time
  * @param peakDiskBytes the highest use of any worker's disk
  * @param diskFullCount files that were refused because of a disk budget

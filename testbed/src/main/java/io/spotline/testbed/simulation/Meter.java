@@ -70,30 +70,30 @@ final class Meter {
         Arrays.fill(poolPrices, 1);
     }
 
-    void noteWorkerCountChange(int poolIndex, int increment) {
+    void recordWorkerCountChange(int poolIndex, int increment) {
         poolWorkerCounts[poolIndex] += increment;
         workers.addValue(increment);
         priceWeightedWorkers.addValue(increment * poolPrices[poolIndex]);
     }
 
-    void notePrice(int poolIndex, double price) {
+    void recordPrice(int poolIndex, double price) {
         priceWeightedWorkers.addValue(
                 poolWorkerCounts[poolIndex] * (price - poolPrices[poolIndex]));
         poolPrices[poolIndex] = price;
     }
 
-    void noteUploadStart(SimulatedStage stage) {
+    void recordUploadStart(SimulatedStage stage) {
         uploads.addValue(1);
         extendUploadPeriod(stage);
     }
 
-    void noteUploadEnd(SimulatedStage stage, double byteCount) {
+    void recordUploadEnd(SimulatedStage stage, double byteCount) {
         uploads.addValue(-1);
         uploadedBytes += byteCount;
         extendUploadPeriod(stage);
     }
 
-    void noteSavedCheckpoint(SimulatedStage stage) {
+    void recordSavedCheckpoint(SimulatedStage stage) {
         for (SimulatedPartition partition : stage.partitions) {
             savedBytes += (double) partition.storedBytes;
         }

@@ -8,7 +8,7 @@ import io.spotline.testbed.trace.Trace;
  * Everything that determines a simulation.
  *
  * @param trace in simulated seconds, that is, already divided by the time scale
- * @param statistics what earlier nights taught the policy; the default instance for a cold start
+ * @param statistics what earlier trials taught the policy; the default instance for a cold start
  */
 public record Scenario(
         JobProfile job,
@@ -41,18 +41,18 @@ public record Scenario(
                 1);
     }
 
-    /** Returns the baseline of the full-size night. */
-    public static Scenario createFullSizeNight(StoreProfile store) {
+    /** Returns the baseline of the full-size job. */
+    public static Scenario createFullSize(StoreProfile store) {
         return createBaseline(
-                JobProfile.createFullSizeNight(store.isShared()),
+                JobProfile.createFullSize(store.isShared()),
                 FleetProfile.FULL_SIZE,
                 store,
                 ControlProfile.FULL_SIZE,
                 FULL_SIZE_TIME_LIMIT_SECONDS);
     }
 
-    /** Returns the same job and cluster on another night. */
-    public Scenario withNight(
+    /** Returns the same job and cluster on another trial. */
+    public Scenario withTrial(
             PolicyKind policy, Trace trace, RevocationStatistics statistics, long seed) {
         return new Scenario(
                 job, fleet, store, control, timeLimitSeconds, policy, trace, statistics, seed);

@@ -8,7 +8,7 @@ import java.util.BitSet;
  */
 final class SimulatedAutoscaler {
     /** A worker arrives between this share of the longest startup time and all of it. */
-    private static final double MIN_STARTUP_SHARE = 90.0 / 240;
+    private static final double MIN_STARTUP_FRACTION = 90.0 / 240;
 
     private static final double POLLS_PER_STARTUP = 48;
 
@@ -55,7 +55,7 @@ final class SimulatedAutoscaler {
     private void requestWorker(int slotIndex) {
         requestedSlots.set(slotIndex);
         cluster.clock.scheduleAfter(
-                startupSeconds * cluster.random.nextDouble(MIN_STARTUP_SHARE, 1),
+                startupSeconds * cluster.random.nextDouble(MIN_STARTUP_FRACTION, 1),
                 () -> {
                     requestedSlots.clear(slotIndex);
                     if (isVacant(slotIndex)) {

@@ -58,7 +58,7 @@ final class SimulatedCluster {
         fleet = scenario.fleet();
         control = scenario.control();
         random = new SplittableRandom(scenario.seed());
-        store = new SimulatedStore(clock, scenario.store(), fleet.linkBytesPerSecond());
+        store = new SimulatedStore(clock, scenario.store(), fleet.network().linkBytesPerSecond());
         meter = new Meter(clock, store);
         timeline = new Timeline(this);
         checker = new InvariantChecker(this);
@@ -174,7 +174,7 @@ final class SimulatedCluster {
                 }
             }
             case PRICE -> {
-                meter.notePrice(target, event.value());
+                meter.recordPrice(target, event.value());
                 leader.submitRecord(
                         MetadataRecord.newBuilder()
                                 .setPriceChanged(
@@ -204,7 +204,7 @@ final class SimulatedCluster {
                 new SimulatedWorker(this, workers.size() + 1L, slotIndex, warmupSeconds);
         workers.add(worker);
         workersBySlot[slotIndex] = worker;
-        meter.noteWorkerCountChange(worker.getPoolIndex(), 1);
+        meter.recordWorkerCountChange(worker.getPoolIndex(), 1);
         worker.scheduleAfter(startupSeconds, worker::connectToLeader);
     }
 

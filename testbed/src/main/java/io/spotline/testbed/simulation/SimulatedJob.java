@@ -1,9 +1,12 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.CheckpointRepaired;
+import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,6 @@ final class SimulatedJob {
     final List<SimulatedStage> stages = new ArrayList<>();
     final JobSubmitted submission;
 
-    boolean isSubmitted;
     boolean isCommitDecided;
     @Nullable JobReport finalReport;
 
@@ -33,13 +35,42 @@ final class SimulatedJob {
                 .setCheckpointUri("s3://store/checkpoints/" + idText);
         builder.setOptions(options);
         for (StageProfile stage : profile.stages()) {
-            builder.getGraphBuilder().setFingerprint(idText).addStages(stage.createStage());
             stages.add(new SimulatedStage(this, stages.size(), stage));
+            builder.getGraphBuilder().setFingerprint(idText).addStages(stages.getLast().plan);
         }
         submission = builder.build();
     }
 
     boolean hasEnded() {
         return finalReport != null;
+    }
+
+    /** Updates the true state with a record that the metadata has accepted. */
+    void applyRecord(MetadataRecord record, Meter meter) {
+        switch (record.getRecordCase()) {
+            case STAGE_COMPLETED ->
+                    stages.get(record.getStageCompleted().getStageIndex()).completion =
+                            record.getStageCompleted();
+            case CHECKPOINT_SAVED -> {
+                CheckpointSaved saved = record.getCheckpointSaved();
+                SimulatedStage stage = stages.get(saved.getStageIndex());
+                stage.checkpointObjectIds =
+                        saved.getObjectIdsList().stream().mapToLong(Long::longValue).toArray();
+                meter.recordSavedCheckpoint(stage);
+            }
+            case CHECKPOINT_REPAIRED -> {
+                CheckpointRepaired repair = record.getCheckpointRepaired();
+                stages.get(repair.getStageIndex()).checkpointObjectIds[repair.getPartitionIndex()] =
+                        repair.getObjectId();
+            }
+            case CHECKPOINT_RELEASED -> {
+                SimulatedStage stage = stages.get(record.getCheckpointReleased().getStageIndex());
+                stage.isCheckpointReleased = true;
+                stage.objects.clear();
+            }
+            case COMMIT_DECIDED -> isCommitDecided = true;
+            case JOB_ENDED -> finalReport = record.getJobEnded();
+            default -> {}
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.coordinator.leader.RecordFeed;
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Inventories;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CompletedStages;
@@ -8,6 +10,9 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.StateCommand;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
@@ -19,6 +24,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +38,7 @@ final class SimulatedLeader {
     private static final double ACCOUNTING_INTERVAL_SECONDS = 5;
     private static final int PUBLICATION_REQUEST_COUNT = 2;
 
-    final MetadataLog log;
+    private final MetadataState metadata = new MetadataState();
 
     private final SimulatedCluster cluster;
     private final EventQueue clock;
@@ -43,6 +49,7 @@ final class SimulatedLeader {
     private final List<Runnable> requestsAwaitingLeader = new ArrayList<>();
     private final List<Long> exitedWorkerIds = new ArrayList<>();
     private @Nullable Scheduler scheduler;
+    private @Nullable RecordFeed feed;
     private List<CompletedStages> completedStages = List.of();
     private long leaderEpoch;
     private long lastScheduleMicros;
@@ -53,7 +60,7 @@ final class SimulatedLeader {
         this.cluster = cluster;
         this.schedulerFactory = schedulerFactory;
         clock = cluster.clock;
-        log = new MetadataLog(cluster);
+
         tickMicros =
                 EventQueue.toMicros(Math.max(MIN_TICK_SECONDS, cluster.control.quantumSeconds()));
     }
@@ -71,12 +78,21 @@ final class SimulatedLeader {
         return completedStages;
     }
 
+    /** Returns the latest committed revocation statistics. */
+    RevocationStatistics getStatistics() {
+        return metadata.getClusterRecords().stream()
+                .filter(MetadataRecord::hasStatistics)
+                .map(MetadataRecord::getStatistics)
+                .findFirst()
+                .orElse(RevocationStatistics.getDefaultInstance());
+    }
+
     int getConnectionCount() {
         return connections.size();
     }
 
     Optional<JobReport> createJobReport(SimulatedJob job) {
-        return scheduler == null || !job.isSubmitted || job.hasEnded()
+        return scheduler == null || job.hasEnded()
                 ? Optional.empty()
                 : scheduler.createJobReport(job.jobId, getEpochMicros());
     }
@@ -91,12 +107,16 @@ final class SimulatedLeader {
                                 tickMicros,
                                 EventQueue.toMicros(ACCOUNTING_INTERVAL_SECONDS),
                                 cluster.fleet.autoscaling()));
-        cluster.checker.noteElection();
+        cluster.checker.recordElection();
         lastScheduleMicros = clock.getNowMicros() - tickMicros;
-        completedStages = Inventories.listCompletedStages(log.getRetainedRecords());
-        log.getRetainedRecords().forEach(this::deliverRecord);
+        List<StateRecord> retainedRecords = metadata.getRecordsAfter(0);
+        completedStages =
+                Inventories.listCompletedStages(
+                        retainedRecords.stream().map(StateRecord::getRecord).toList());
+        feed = new RecordFeed(new SimulatedDecisionLog(), this::deliverRecord);
+        feed.deliverRecords(retainedRecords);
         if (!cluster.store.isReachable()) {
-            noteStoreReachability();
+            recordStoreReachability();
         }
         exitedWorkerIds.forEach(workerId -> deliverEvent(new SchedulerEvent.WorkerLost(workerId)));
         requestsAwaitingLeader.forEach(Runnable::run);
@@ -109,12 +129,13 @@ final class SimulatedLeader {
             return;
         }
         scheduler = null;
+        feed = null;
         cluster.timeline.writeLine("leader killed");
         int survivorCount = cluster.random.nextInt(uncommittedProposals.size() + 1);
         uncommittedProposals.stream()
                 .limit(survivorCount)
                 .flatMap(List::stream)
-                .forEach(log::commitRecord);
+                .forEach(this::commitRecord);
         uncommittedProposals.clear();
         connections.values().forEach(connection -> connection.worker.handleClosure(connection));
         connections.clear();
@@ -122,7 +143,7 @@ final class SimulatedLeader {
     }
 
     /** Every coordinator has a standby connection to the worker, so a later leader knows too. */
-    void noteWorkerExit(long workerId) {
+    void recordWorkerExit(long workerId) {
         exitedWorkerIds.add(workerId);
         if (!connections.containsKey(workerId)) {
             deliverEvent(new SchedulerEvent.WorkerLost(workerId));
@@ -138,7 +159,7 @@ final class SimulatedLeader {
         runWhenElected(() -> proposeJobEnd(job, JobStates.CANCELLED));
     }
 
-    void noteStoreReachability() {
+    void recordStoreReachability() {
         deliverEvent(new SchedulerEvent.StoreReachabilityChanged(cluster.store.isReachable()));
     }
 
@@ -225,7 +246,7 @@ final class SimulatedLeader {
 
     private void sendMessage(long workerId, LeaderMessage message) {
         cluster.checker.checkMessage(message);
-        cluster.timeline.noteMessage(workerId, message);
+        cluster.timeline.recordMessage(workerId, message);
         Connection connection = connections.get(workerId);
         if (connection == null) {
             throw new InvariantViolationException(
@@ -250,15 +271,23 @@ final class SimulatedLeader {
     }
 
     private void commitRecord(MetadataRecord record) {
-        if (!log.commitRecord(record)) {
-            return;
+        long baseSequence = metadata.getPosition().getSequence();
+        metadata.applyCommand(
+                StateCommand.newBuilder()
+                        .addRecords(StateRecord.newBuilder().setRecord(record))
+                        .build());
+        List<StateRecord> acceptedRecords = metadata.getRecordsAfter(baseSequence);
+        if (!acceptedRecords.isEmpty() && record.getJobId() != 0) {
+            SimulatedJob job = cluster.getJob(record.getJobId());
+            cluster.checker.checkRecord(job, record);
+            job.applyRecord(record, cluster.meter);
+            cluster.timeline.recordCommit(record);
+            if (record.hasJobEnded()) {
+                cluster.unfinishedJobCount--;
+            }
         }
-        if (record.hasCheckpointSaved()) {
-            scheduleAfterStoreWrite(
-                    cluster.control.decisionLogSeconds() * cluster.random.nextDouble(),
-                    () -> deliverRecord(record));
-        } else {
-            deliverRecord(record);
+        if (feed != null) {
+            feed.deliverRecords(acceptedRecords);
         }
     }
 
@@ -290,8 +319,33 @@ final class SimulatedLeader {
     private void deliverEvent(SchedulerEvent event) {
         if (scheduler != null) {
             hasNewEvents = true;
-            cluster.timeline.noteEvent(event);
+            cluster.timeline.recordEvent(event);
             scheduler.handleEvent(getEpochMicros(), event);
         }
+    }
+
+    /** The decision log of one leader term, which starts with all committed records logged. */
+    private final class SimulatedDecisionLog implements RecordFeed.DecisionFlusher {
+        private long loggedSequence = metadata.getPosition().getSequence();
+
+        @Override
+        public long getLoggedSequence() {
+            return loggedSequence;
+        }
+
+        @Override
+        public void requestFlush() {
+            long sequence = metadata.getPosition().getSequence();
+            scheduleAfterStoreWrite(
+                    cluster.control.decisionLogSeconds() * cluster.random.nextDouble(),
+                    () -> {
+                        loggedSequence = Math.max(loggedSequence, sequence);
+                        Objects.requireNonNull(feed).releaseLoggedRecords();
+                    });
+        }
+
+        /** Has no effect, because the recovery from a lost quorum is not simulated. */
+        @Override
+        public void requestDeferredFlush(long sequence) {}
     }
 }

@@ -14,7 +14,7 @@ final class SimulatedPartition {
     final int partitionIndex;
     final double taskSeconds;
     final long storedBytes;
-    private final long rawBytes;
+    final long rawBytes;
 
     /** The head of the list of this partition's files on live workers. */
     WorkerDisk.@Nullable Replica firstReplica;
@@ -28,12 +28,12 @@ final class SimulatedPartition {
     FailureKind failureKind = FailureKind.FAILURE_KIND_WORKER;
 
     SimulatedPartition(
-            SimulatedStage stage, int partitionIndex, double taskSeconds, double sizeShare) {
+            SimulatedStage stage, int partitionIndex, double taskSeconds, double sizeFraction) {
         this.stage = stage;
         this.partitionIndex = partitionIndex;
         this.taskSeconds = taskSeconds;
-        storedBytes = (long) (stage.profile.storedBytes() * sizeShare);
-        rawBytes = (long) (stage.profile.rawBytes() * sizeShare);
+        storedBytes = (long) (stage.profile.storedBytes() * sizeFraction);
+        rawBytes = (long) (stage.profile.rawBytes() * sizeFraction);
     }
 
     boolean hasSucceeded() {

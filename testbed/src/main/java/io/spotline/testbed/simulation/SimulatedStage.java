@@ -1,14 +1,21 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.StageLayouts;
+import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +25,11 @@ final class SimulatedStage {
     final SimulatedJob job;
     final int stageIndex;
     final StageProfile profile;
+    final Stage plan;
+
+    /** What the scheduler must resolve from the sizes that the workers report. */
+    final StageLayout layout;
+
     final SimulatedPartition[] partitions;
 
     /** The location tables of this stage that exist on any worker. */
@@ -31,7 +43,6 @@ final class SimulatedStage {
     /** Whether every attempt produces another digest. */
     boolean isNondeterministic;
 
-    boolean isResolved;
     @Nullable StageCompleted completion;
 
     /** The object ids of the saved checkpoint, with repairs applied; empty until it is saved. */
@@ -46,22 +57,41 @@ final class SimulatedStage {
         this.job = job;
         this.stageIndex = stageIndex;
         this.profile = profile;
-        partitions = new SimulatedPartition[profile.taskCount()];
+        plan = profile.createStage();
+        List<InputShape> inputs =
+                IntStream.range(0, plan.getInputsCount())
+                        .mapToObj(index -> getInputStage(index).createShape())
+                        .toList();
+        layout = StageLayouts.chooseLayout(plan, inputs);
+        partitions = new SimulatedPartition[layout.getTaskCount()];
+        double[] inputBytes =
+                IntStream.range(0, partitions.length)
+                        .mapToDouble(
+                                index ->
+                                        computeInputBytes(
+                                                StageLayouts.computeInputRanges(
+                                                        plan, inputs, layout, index)))
+                        .toArray();
         // The seed is constant, so that a run and its baseline have the same tasks.
         SplittableRandom random = new SplittableRandom(stageIndex);
-        boolean hasSlowestTask = profile.slowestTaskSeconds() > 0 && partitions.length > 1;
-        int slowestIndex = hasSlowestTask ? random.nextInt(partitions.length) : -1;
-        double[] timeShares = drawShares(random, slowestIndex);
-        double[] sizeShares = drawShares(random, -1);
-        double sharedSeconds =
-                profile.computeSeconds() - (hasSlowestTask ? profile.slowestTaskSeconds() : 0);
+        double[] timeFractions = drawFractions(random, inputBytes, profile.slowestTaskFactor());
+        double[] sizeFractions = drawFractions(random, inputBytes, 0);
         for (int index = 0; index < partitions.length; index++) {
-            double taskSeconds =
-                    index == slowestIndex
-                            ? profile.slowestTaskSeconds()
-                            : Math.max(0, sharedSeconds) * timeShares[index];
-            partitions[index] = new SimulatedPartition(this, index, taskSeconds, sizeShares[index]);
+            partitions[index] =
+                    new SimulatedPartition(
+                            this,
+                            index,
+                            profile.computeSeconds() * timeFractions[index],
+                            sizeFractions[index]);
         }
+    }
+
+    /** Returns the expected fraction of this stage's bytes that is in {@code range}. */
+    double computeFraction(InputRange range) {
+        return (double) (range.getEndPartition() - range.getFirstPartition())
+                / partitions.length
+                * (range.getEndBucket() - range.getFirstBucket())
+                / layout.getBucketCount();
     }
 
     SimulatedStage getInputStage(int inputIndex) {
@@ -77,12 +107,51 @@ final class SimulatedStage {
         return "job " + job.jobId + " stage " + stageIndex;
     }
 
-    /** Returns one share per partition, 0 at {@code excludedIndex}; the shares sum to 1. */
-    private double[] drawShares(SplittableRandom random, int excludedIndex) {
-        double[] weights = new double[partitions.length];
-        for (int index = 0; index < weights.length; index++) {
-            weights[index] =
-                    index == excludedIndex ? 0 : 1 + profile.spread() * random.nextDouble(-1, 1);
+    private InputShape createShape() {
+        return new InputShape(
+                layout,
+                Arrays.stream(partitions).mapToLong(partition -> partition.rawBytes).sum(),
+                List.of());
+    }
+
+    /** Returns the raw bytes that a task reads from its narrow and shuffle inputs, at least 1. */
+    private double computeInputBytes(List<InputRange> ranges) {
+        double byteCount = 0;
+        for (int inputIndex = 0; inputIndex < ranges.size(); inputIndex++) {
+            SimulatedStage input = getInputStage(inputIndex);
+            InputRange range = ranges.get(inputIndex);
+            byteCount +=
+                    switch (plan.getInputs(inputIndex).getKind()) {
+                        case INPUT_KIND_SHUFFLE ->
+                                input.profile.rawBytes() * input.computeFraction(range);
+                        case INPUT_KIND_NARROW ->
+                                Arrays.stream(
+                                                input.partitions,
+                                                range.getFirstPartition(),
+                                                range.getEndPartition())
+                                        .mapToDouble(partition -> partition.rawBytes)
+                                        .sum();
+                        default -> 0;
+                    };
+        }
+        return Math.max(1, byteCount);
+    }
+
+    /**
+     * Returns fractions that sum to 1 and follow {@code inputBytes} within the profile's spread.
+     * One is raised to {@code maxFactor} times the mean, unless another is that large.
+     */
+    private double[] drawFractions(SplittableRandom random, double[] inputBytes, double maxFactor) {
+        double[] weights =
+                Arrays.stream(inputBytes)
+                        .map(
+                                byteCount ->
+                                        byteCount
+                                                * (1 + profile.spread() * random.nextDouble(-1, 1)))
+                        .toArray();
+        DoubleSummaryStatistics summary = Arrays.stream(weights).summaryStatistics();
+        if (maxFactor * summary.getAverage() > summary.getMax()) {
+            weights[random.nextInt(weights.length)] = maxFactor * summary.getAverage();
         }
         double weightSum = Arrays.stream(weights).sum();
         return Arrays.stream(weights).map(weight -> weight / weightSum).toArray();

@@ -44,7 +44,7 @@ final class SimulatedStore {
 
         private void deliverResult(boolean isSuccess) {
             if (!isCancelled) {
-                worker.noteStoreResult(isSuccess);
+                worker.recordStoreResult(isSuccess);
                 onResult.accept(isSuccess);
             }
         }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWorker {
     final long workerId;
     final int slotIndex;
+    final WorkerMachine machine;
     final WorkerDisk disk;
     final WorkerInputs inputs;
     final TaskRunner tasks;
@@ -43,6 +44,7 @@ final class SimulatedWorker {
     private boolean isDraining;
     private long revocationMicros;
     private long silenceStartMicros;
+    private long pauseStartMicros;
     private long totalPauseMicros;
     private long leaderEpoch;
 
@@ -51,6 +53,7 @@ final class SimulatedWorker {
         this.workerId = workerId;
         this.slotIndex = slotIndex;
         startMicros = cluster.clock.getNowMicros();
+        machine = new WorkerMachine(cluster, this);
         disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
         tasks = new TaskRunner(cluster, this, warmupSeconds);
@@ -79,6 +82,12 @@ final class SimulatedWorker {
 
     boolean isIdleAndEmpty() {
         return startedJobs.isEmpty() && disk.getReplicas().isEmpty();
+    }
+
+    /** Returns the time since the worker's start, without its pauses. */
+    double getResponsiveSeconds() {
+        long endMicros = isPaused ? pauseStartMicros : cluster.clock.getNowMicros();
+        return (endMicros - startMicros - totalPauseMicros) / 1e6;
     }
 
     double getSilentSeconds() {
@@ -131,6 +140,7 @@ final class SimulatedWorker {
             return;
         }
         isPaused = true;
+        pauseStartMicros = cluster.clock.getNowMicros();
         silenceStartMicros = cluster.clock.getNowMicros();
         disk.refreshAvailability();
         if (durationSeconds >= cluster.control.detectionSeconds()) {
@@ -146,12 +156,12 @@ final class SimulatedWorker {
         }
         isAlive = false;
         silenceStartMicros = cluster.clock.getNowMicros();
-        cluster.meter.noteWorkerCountChange(getPoolIndex(), -1);
+        cluster.meter.recordWorkerCountChange(getPoolIndex(), -1);
         endJobs(_ -> true);
         unsentEvents.clear();
         closeAtLeaderAfter(detectionSeconds);
         cluster.clock.scheduleAfter(
-                detectionSeconds, () -> cluster.leader.noteWorkerExit(workerId));
+                detectionSeconds, () -> cluster.leader.recordWorkerExit(workerId));
     }
 
     void receiveNotice(double noticeSeconds) {
@@ -173,7 +183,7 @@ final class SimulatedWorker {
         return null;
     }
 
-    void noteStoreResult(boolean isSuccess) {
+    void recordStoreResult(boolean isSuccess) {
         if (isStoreReachable != isSuccess) {
             isStoreReachable = isSuccess;
             reportEvent(WorkerEvent.newBuilder().setStoreReachable(isSuccess));
@@ -301,7 +311,7 @@ final class SimulatedWorker {
 
     private void resumeProcess() {
         isPaused = false;
-        totalPauseMicros += cluster.clock.getNowMicros() - silenceStartMicros;
+        totalPauseMicros += cluster.clock.getNowMicros() - pauseStartMicros;
         disk.refreshAvailability();
         List<Runnable> actions = List.copyOf(actionsAfterPause);
         actionsAfterPause.clear();

@@ -44,6 +44,6 @@ public final class Simulation {
             cluster.runCleanup();
             cluster.clock.runUntil(() -> false, cluster.clock.getNowSeconds() + SETTLING_SECONDS);
         }
-        return new SimulationResult(report, measurements, cluster.leader.log.getStatistics());
+        return new SimulationResult(report, measurements, cluster.leader.getStatistics());
     }
 }

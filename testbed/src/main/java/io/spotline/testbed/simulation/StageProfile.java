@@ -11,21 +11,23 @@ import java.util.List;
 /**
  * The size and cost of one stage. Byte counts and {@code computeSeconds} are sums over its tasks.
  *
+ * @param sourceTaskCount the planned tasks of a source; other stages get the engine's layout
  * @param sourceBytes bytes read from the store's input
- * @param spread task times and partition sizes are uniform within this fraction of their mean
- * @param slowestTaskSeconds if positive, the time of one of the tasks
+ * @param spread task times and partition sizes are uniform within this fraction of the value that
+ *     follows from the task's input
+ * @param slowestTaskFactor the minimum time of one of the tasks, relative to the mean
  */
 public record StageProfile(
         String name,
         List<StageInput> inputs,
         OutputKind outputKind,
-        int taskCount,
+        int sourceTaskCount,
         double sourceBytes,
         double rawBytes,
         double storedBytes,
         double computeSeconds,
         double spread,
-        double slowestTaskSeconds) {
+        double slowestTaskFactor) {
 
     /** Returns whether no input determines the task count. */
     boolean isSource() {
@@ -47,18 +49,17 @@ public record StageProfile(
                         .setName(name)
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
-                        .setOutputKind(outputKind)
-                        .setFixedTaskCount(taskCount);
+                        .setOutputKind(outputKind);
         if (isSink()) {
             stage.setOutputName(name).setFileSuffix(".tsv");
         }
         if (isSource()) {
             Source.Builder source = stage.getSourceBuilder();
-            long taskBytes = (long) (sourceBytes / taskCount);
+            long taskBytes = (long) (sourceBytes / sourceTaskCount);
             if (sourceBytes > 0) {
                 source.setGlob("s3://input/" + name + "/*");
             }
-            for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+            for (int taskIndex = 0; taskIndex < sourceTaskCount; taskIndex++) {
                 SourceTask.Builder task = source.addTasksBuilder().setEstimatedBytes(taskBytes);
                 if (sourceBytes > 0) {
                     task.addSplitsBuilder()

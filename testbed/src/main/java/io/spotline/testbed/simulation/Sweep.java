@@ -62,19 +62,19 @@ public record Sweep(
         for (PolicyKind policy : policies) {
             List<CompletableFuture<SweepRun>> runs = new ArrayList<>();
             for (long seed : seeds) {
-                Scenario night =
-                        baseline.withNight(policy, Trace.EMPTY, history.initialStatistics(), seed);
+                Scenario trial =
+                        baseline.withTrial(policy, Trace.EMPTY, history.initialStatistics(), seed);
                 runs.add(
                         learnedStatistics
                                 .thenApplyAsync(
-                                        statistics -> runNight(night, source, statistics), executor)
+                                        statistics -> runTrial(trial, source, statistics), executor)
                                 .thenCombine(
                                         baselineMeasurements,
                                         (result, measurements) -> {
                                             SweepRun run =
                                                     SweepRun.compareWithBaseline(
                                                             source.name(),
-                                                            night,
+                                                            trial,
                                                             result,
                                                             measurements);
                                             onRun.accept(run);
@@ -96,20 +96,20 @@ public record Sweep(
         return result.measurements();
     }
 
-    private SimulationResult runNight(
-            Scenario night, TraceSource source, RevocationStatistics statistics) {
-        Trace trace = source.traceOfSeed().apply(night.seed());
-        Scenario scenario = night.withNight(night.policy(), trace, statistics, night.seed());
+    private SimulationResult runTrial(
+            Scenario trial, TraceSource source, RevocationStatistics statistics) {
+        Trace trace = source.traceOfSeed().apply(trial.seed());
+        Scenario scenario = trial.withTrial(trial.policy(), trace, statistics, trial.seed());
         try {
             return new Simulation(scenario).runJob();
         } catch (RuntimeException e) {
             throw new IllegalStateException(
                     "store profile %s, trace %s, policy %s, seed %d: %s"
                             .formatted(
-                                    night.store().getName(),
+                                    trial.store().getName(),
                                     source.name(),
-                                    night.policy().getName(),
-                                    night.seed(),
+                                    trial.policy().getName(),
+                                    trial.seed(),
                                     e),
                     e);
         }

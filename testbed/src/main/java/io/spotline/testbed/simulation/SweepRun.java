@@ -1,7 +1,7 @@
 package io.spotline.testbed.simulation;
 
 /**
- * One night of a sweep, relative to the failure-free {@code lineage} baseline.
+ * One trial of a sweep, relative to the failure-free {@code lineage} baseline.
  *
  * @param overhead billed worker-seconds divided by the baseline's
  * @param bill price-weighted worker-seconds, plus coordinators at the on-demand price, divided by
@@ -20,18 +20,18 @@ public record SweepRun(
     private static final double COORDINATORS_PER_WORKER = 3.0 / 800;
 
     static SweepRun compareWithBaseline(
-            String traceName, Scenario night, SimulationResult result, Measurements baseline) {
+            String traceName, Scenario trial, SimulationResult result, Measurements baseline) {
         Measurements measurements = result.measurements();
         double coordinatorSeconds =
                 COORDINATORS_PER_WORKER
                         * Math.min(
-                                night.fleet().workerCount(), FleetProfile.FULL_SIZE.workerCount())
+                                trial.fleet().workerCount(), FleetProfile.FULL_SIZE.workerCount())
                         * measurements.wallSeconds();
         return new SweepRun(
-                night.store().getName(),
+                trial.store().getName(),
                 traceName,
-                night.policy().getName(),
-                night.seed(),
+                trial.policy().getName(),
+                trial.seed(),
                 result.report().getState(),
                 measurements.billedWorkerSeconds() / baseline.billedWorkerSeconds(),
                 (measurements.priceWeightedWorkerSeconds() + coordinatorSeconds)

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The nights of one store profile, trace and policy. A night that reached the time limit counts
+ * The trials of one store profile, trace and policy. A trial that reached the time limit counts
  * with its figures at that limit, so the figures are lower bounds if {@code unfinishedCount} is
  * positive.
  */

@@ -18,11 +18,16 @@ final class TaskAttempt {
     final TaskSpec spec;
     final SimulatedPartition partition;
     final long sequenceNumber;
+
+    /** The CPU time of the attempt on a worker with speed 1. */
+    final double workSeconds;
+
     Phase phase = Phase.FETCHING;
 
     /** Inputs before this index are complete. */
     int inputIndex;
 
+    int pendingFetchCount;
     long fetchEndMicros;
     long slotStartMicros;
     long computeMicros;
@@ -32,13 +37,22 @@ final class TaskAttempt {
     /** Of the computation and the read of the source, the number that have not finished. */
     int pendingStepCount;
 
-    FairShareLink.@Nullable Flow fetchFlow;
+    /** Null until the attempt gets a slot. */
+    @Nullable Computation computation;
+
+    /** The fraction of {@code workSeconds} after which the computation ends. */
+    double endProgress = 1;
+
+    /** Identifies the latest timer for the computation's end; earlier ones are obsolete. */
+    int timerNumber;
+
     SimulatedStore.@Nullable Request storeRequest;
 
     TaskAttempt(TaskSpec spec, SimulatedPartition partition, long sequenceNumber) {
         this.spec = spec;
         this.partition = partition;
         this.sequenceNumber = sequenceNumber;
+        workSeconds = partition.taskSeconds;
     }
 
     boolean needsInputs() {

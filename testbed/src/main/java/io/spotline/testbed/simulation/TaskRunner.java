@@ -2,34 +2,28 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
-import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.testbed.simulation.TaskAttempt.Phase;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Runs one worker's attempts: fetch without a slot, compute in a slot, then upload for a sink. */
 final class TaskRunner {
-    private static final double SUMMARY_BYTES = 1024;
-    private static final double FETCH_RETRY_SECONDS = 0.5;
-
     /** Multiplies the time of tasks that start on this worker. */
     double slowdownFactor = 1;
 
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
-    private final FairShareLink fetchLink;
+    private final InputFetcher fetcher;
     private final Map<Long, TaskAttempt> attempts = new LinkedHashMap<>();
     private final PriorityQueue<TaskAttempt> slotQueue =
             new PriorityQueue<>(
@@ -39,14 +33,10 @@ final class TaskRunner {
     private long nextSequenceNumber;
     private double remainingWarmupSeconds;
 
-    /** The time that each slot has lost to copies since the worker's start. */
-    private double copyDelaySeconds;
-
     TaskRunner(SimulatedCluster cluster, SimulatedWorker worker, double warmupSeconds) {
         this.cluster = cluster;
         this.worker = worker;
-        double linkBytesPerSecond = cluster.fleet.linkBytesPerSecond();
-        fetchLink = new FairShareLink(cluster.clock, linkBytesPerSecond, linkBytesPerSecond);
+        fetcher = new InputFetcher(cluster, worker, this::queueForSlot);
         remainingWarmupSeconds = warmupSeconds * cluster.fleet.slotCount();
     }
 
@@ -54,8 +44,13 @@ final class TaskRunner {
         return attempts.values();
     }
 
-    void chargeCpu(double cpuSeconds) {
-        copyDelaySeconds += cpuSeconds / cluster.fleet.slotCount();
+    /** Returns the fraction of {@code attempt}'s work that is done now. */
+    double computeProgress(TaskAttempt attempt) {
+        return attempt.computation == null
+                ? 0
+                : Math.min(
+                        attempt.endProgress,
+                        attempt.computation.computeProgress(worker.machine.getTaskClockSeconds()));
     }
 
     void startAttempt(TaskSpec spec, SimulatedPartition partition) {
@@ -64,18 +59,7 @@ final class TaskRunner {
             throw new InvariantViolationException(
                     "%s received attempt_id=%d twice".formatted(worker, spec.getAttemptId()));
         }
-        double byteCount = 0;
-        for (int inputIndex = 0; inputIndex < spec.getInputsCount(); inputIndex++) {
-            byteCount += computeRemoteBytes(attempt, inputIndex);
-        }
-        attempt.fetchFlow =
-                fetchLink.startFlow(
-                        byteCount,
-                        () -> {
-                            attempt.fetchFlow = null;
-                            attempt.fetchEndMicros = cluster.clock.getNowMicros();
-                            worker.runWhenResponsive(() -> completeInputs(attempt));
-                        });
+        fetcher.startFetches(attempt);
     }
 
     void cancelAttempt(long attemptId) {
@@ -96,81 +80,10 @@ final class TaskRunner {
 
     /** Throws {@link InvariantViolationException} if an unfinished fetch has no location table. */
     void checkLocationTables() {
-        for (TaskAttempt attempt : attempts.values()) {
-            if (attempt.needsInputs()) {
-                IntStream.range(attempt.inputIndex, attempt.spec.getInputsCount())
-                        .filter(inputIndex -> needsHolders(attempt, inputIndex))
-                        .mapToObj(attempt.partition.stage::getInputStage)
-                        .forEach(worker.inputs::getTable);
-            }
-        }
+        attempts.values().forEach(fetcher::checkLocationTables);
     }
 
-    private InputKind getInputKind(TaskAttempt attempt, int inputIndex) {
-        return attempt.partition.stage.profile.inputs().get(inputIndex).getKind();
-    }
-
-    private boolean needsHolders(TaskAttempt attempt, int inputIndex) {
-        InputRange range = attempt.spec.getInputs(inputIndex);
-        return getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_BROADCAST
-                ? !worker.inputs.isBroadcastCached(
-                        attempt.partition.stage.getInputStage(inputIndex))
-                : range.getFirstPartition() < range.getEndPartition();
-    }
-
-    private double computeRemoteBytes(TaskAttempt attempt, int inputIndex) {
-        if (!needsHolders(attempt, inputIndex)) {
-            return 0;
-        }
-        SimulatedStage inputStage = attempt.partition.stage.getInputStage(inputIndex);
-        // Throws unless the table has arrived before the task.
-        worker.inputs.getTable(inputStage);
-        InputRange range = attempt.spec.getInputs(inputIndex);
-        return switch (getInputKind(attempt, inputIndex)) {
-            case INPUT_KIND_SHUFFLE ->
-                    inputStage.profile.storedBytes() / attempt.partition.stage.partitions.length;
-            case INPUT_KIND_BROADCAST -> inputStage.profile.storedBytes();
-            case INPUT_KIND_SUMMARY -> SUMMARY_BYTES * inputStage.partitions.length;
-            case INPUT_KIND_NARROW, UNRECOGNIZED ->
-                    Arrays.stream(
-                                    inputStage.partitions,
-                                    range.getFirstPartition(),
-                                    range.getEndPartition())
-                            .filter(partition -> worker.disk.findReplica(partition) == null)
-                            .mapToDouble(partition -> partition.storedBytes)
-                            .sum();
-        };
-    }
-
-    private void completeInputs(TaskAttempt attempt) {
-        if (!attempt.needsInputs()) {
-            return;
-        }
-        for (; attempt.inputIndex < attempt.spec.getInputsCount(); attempt.inputIndex++) {
-            if (!needsHolders(attempt, attempt.inputIndex)) {
-                continue;
-            }
-            SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.inputIndex);
-            InputRange range = attempt.spec.getInputs(attempt.inputIndex);
-            LocationTable table = worker.inputs.getTable(inputStage);
-            if (cluster.hasPrivateTables) {
-                worker.inputs.probeHolders(inputStage, range);
-            }
-            if (table.isBlocked(range, attempt.fetchEndMicros)) {
-                attempt.phase = Phase.BLOCKED;
-                Runnable retry = () -> completeInputs(attempt);
-                if (cluster.hasPrivateTables) {
-                    worker.scheduleAfter(FETCH_RETRY_SECONDS, retry);
-                } else {
-                    table.addWaiter(
-                            range, attempt.fetchEndMicros, () -> worker.runWhenResponsive(retry));
-                }
-                return;
-            }
-            if (getInputKind(attempt, attempt.inputIndex) == InputKind.INPUT_KIND_BROADCAST) {
-                worker.inputs.cacheBroadcast(inputStage);
-            }
-        }
+    private void queueForSlot(TaskAttempt attempt) {
         attempt.phase = Phase.WAITING_FOR_SLOT;
         worker.reportEvent(
                 WorkerEvent.newBuilder().setInputsFetchedAttemptId(attempt.spec.getAttemptId()));
@@ -189,42 +102,45 @@ final class TaskRunner {
         attempt.slotStartMicros = cluster.clock.getNowMicros();
         busySlotCount++;
         cluster.meter.busySlots.addValue(1);
-        cluster.timeline.noteTaskStart(attempt.partition);
+        cluster.timeline.recordTaskStart(attempt.partition);
         worker.reportEvent(
                 WorkerEvent.newBuilder().setStartedAttemptId(attempt.spec.getAttemptId()));
-        double taskSeconds = attempt.partition.taskSeconds * slowdownFactor;
+        double taskSeconds = attempt.workSeconds * slowdownFactor / worker.machine.speed;
         // Until its code is compiled, a worker runs at half speed.
         double warmupSeconds = Math.min(taskSeconds, remainingWarmupSeconds);
         remainingWarmupSeconds -= warmupSeconds;
-        double startCopyDelaySeconds = copyDelaySeconds;
+        attempt.computation =
+                new Computation(worker.machine.getTaskClockSeconds(), taskSeconds + warmupSeconds);
         attempt.cpuMicros = EventQueue.toMicros(taskSeconds + warmupSeconds);
         attempt.pendingStepCount = 1;
-        worker.scheduleAfter(
-                taskSeconds + warmupSeconds,
-                () -> {
-                    if (copyDelaySeconds > startCopyDelaySeconds) {
-                        worker.scheduleAfter(
-                                copyDelaySeconds - startCopyDelaySeconds,
-                                () -> finishStep(attempt));
-                    } else {
-                        finishStep(attempt);
-                    }
-                });
+        endComputationAt(attempt, 1);
         StageProfile profile = attempt.partition.stage.profile;
         if (profile.sourceBytes() > 0) {
             attempt.pendingStepCount++;
+            double sourceBytes = profile.sourceBytes() / attempt.partition.stage.partitions.length;
             startStoreRequest(
                     attempt,
                     cluster.store.inputLink,
-                    profile.sourceBytes() / profile.taskCount(),
+                    sourceBytes,
                     () -> {
                         reportSourceRead(
-                                attempt.partition.stage.job,
-                                takeSourceBytes(
-                                        attempt, profile.sourceBytes() / profile.taskCount()));
+                                attempt.partition.stage.job, takeSourceBytes(attempt, sourceBytes));
                         finishStep(attempt);
                     });
         }
+    }
+
+    /** Ends the computation when it reaches {@code endProgress}. Replaces an earlier setting. */
+    void endComputationAt(TaskAttempt attempt, double endProgress) {
+        attempt.endProgress = endProgress;
+        int timerNumber = ++attempt.timerNumber;
+        worker.machine.scheduleAtTaskClock(
+                Objects.requireNonNull(attempt.computation).computeClockSeconds(endProgress),
+                () -> {
+                    if (attempt.timerNumber == timerNumber) {
+                        finishStep(attempt);
+                    }
+                });
     }
 
     void reportSourceReads() {
@@ -348,9 +264,6 @@ final class TaskRunner {
             releaseSlot(attempt);
         } else if (attempt.phase == Phase.WAITING_FOR_SLOT) {
             slotQueue.remove(attempt);
-        }
-        if (attempt.fetchFlow != null) {
-            fetchLink.cancelFlow(attempt.fetchFlow);
         }
         if (attempt.storeRequest != null) {
             attempt.storeRequest.cancelRequest();

@@ -41,7 +41,7 @@ final class Timeline {
         }
     }
 
-    void noteTaskStart(SimulatedPartition partition) {
+    void recordTaskStart(SimulatedPartition partition) {
         if (output == null) {
             return;
         }
@@ -53,7 +53,7 @@ final class Timeline {
         }
     }
 
-    void noteRecord(MetadataRecord record) {
+    void recordCommit(MetadataRecord record) {
         String description =
                 switch (record.getRecordCase()) {
                     case STAGE_COMPLETED ->
@@ -75,14 +75,14 @@ final class Timeline {
         }
     }
 
-    void noteMessage(long workerId, LeaderMessage message) {
+    void recordMessage(long workerId, LeaderMessage message) {
         if (includesMessages) {
             LeaderMessage shortMessage = message.toBuilder().clearStartedJobs().build();
             writeLine("to worker " + workerId + ": " + formatMessage(shortMessage));
         }
     }
 
-    void noteEvent(SchedulerEvent event) {
+    void recordEvent(SchedulerEvent event) {
         if (includesMessages) {
             writeLine(
                     switch (event) {

@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's copies, checkpoint uploads and restores. */
 final class TransferRunner {
-    /** The shortest time in which a transfer fails. */
     private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
 
+    /** The shortest time in which a transfer fails. */
     private static final double REJECTION_SECONDS = 0.001;
 
     private static final class ActiveTransfer {
         final Transfer order;
         final SimulatedPartition partition;
         SimulatedStore.@Nullable Request storeRequest;
-        int pendingFlowCount;
+
         double cpuSeconds;
 
         ActiveTransfer(Transfer order, SimulatedPartition partition) {
@@ -34,16 +34,11 @@ final class TransferRunner {
 
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
-    private final FairShareLink inboundLink;
-    private final FairShareLink outboundLink;
     private final Set<ActiveTransfer> transfers = new LinkedHashSet<>();
 
     TransferRunner(SimulatedCluster cluster, SimulatedWorker worker) {
         this.cluster = cluster;
         this.worker = worker;
-        double bytesPerSecond = cluster.fleet.copyBytesPerSecond();
-        inboundLink = new FairShareLink(cluster.clock, bytesPerSecond, bytesPerSecond);
-        outboundLink = new FairShareLink(cluster.clock, bytesPerSecond, bytesPerSecond);
     }
 
     int getTransferCount() {
@@ -85,31 +80,27 @@ final class TransferRunner {
             return;
         }
         double byteCount = (double) transfer.partition.storedBytes;
-        Runnable onFlowCompletion =
-                () -> {
-                    if (--transfer.pendingFlowCount == 0) {
-                        worker.runWhenResponsive(
-                                () -> finishCopy(transfer, source, replica.content));
-                    }
-                };
-        transfer.pendingFlowCount = 2;
-        inboundLink.startFlow(byteCount, onFlowCompletion);
-        source.transfers.outboundLink.startFlow(byteCount, onFlowCompletion);
+        NetworkProfile network = cluster.fleet.network();
+        double cpuSeconds =
+                COPY_CPU_SECONDS_PER_FILE
+                        + network.requestCpuSeconds()
+                        + byteCount * network.copyCpuSecondsPerByte();
+        worker.scheduleAfter(
+                worker.machine.receiveCopy(source, byteCount, cpuSeconds),
+                () -> finishCopy(transfer, source, replica.content, cpuSeconds));
     }
 
     private void finishCopy(
-            ActiveTransfer transfer, SimulatedWorker source, PartitionContent content) {
+            ActiveTransfer transfer,
+            SimulatedWorker source,
+            PartitionContent content,
+            double cpuSeconds) {
         if (!worker.canReach(source)) {
             failAfterTimeout(transfer, source);
             return;
         }
-        double byteCount = (double) transfer.partition.storedBytes;
-        double cpuSeconds =
-                COPY_CPU_SECONDS_PER_FILE + byteCount * cluster.fleet.copyCpuSecondsPerByte();
         transfer.cpuSeconds = cpuSeconds;
-        worker.tasks.chargeCpu(cpuSeconds / 2);
-        source.tasks.chargeCpu(cpuSeconds / 2);
-        cluster.meter.copiedBytes += byteCount;
+        cluster.meter.copiedBytes += (double) transfer.partition.storedBytes;
         storeReplica(transfer, content);
     }
 
@@ -135,7 +126,7 @@ final class TransferRunner {
         }
         SimulatedStage stage = transfer.partition.stage;
         long objectId = transfer.order.getTransferId();
-        cluster.meter.noteUploadStart(stage);
+        cluster.meter.recordUploadStart(stage);
         startStoreRequest(
                 transfer,
                 () -> {
@@ -186,7 +177,7 @@ final class TransferRunner {
         double byteCount = transfer.storeRequest.cancelRequest();
         transfer.storeRequest = null;
         if (transfer.order.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
-            cluster.meter.noteUploadEnd(transfer.partition.stage, byteCount);
+            cluster.meter.recordUploadEnd(transfer.partition.stage, byteCount);
         }
     }
 

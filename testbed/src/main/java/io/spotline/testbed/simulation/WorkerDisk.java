@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The partition files of one worker. A night has millions, so both indexes are intrusive. */
+/** The partition files of one worker. A trial has millions, so both indexes are intrusive. */
 final class WorkerDisk {
     /** One file. For a sink, the worker's record of a part that it has uploaded. */
     static final class Replica {

@@ -17,6 +17,7 @@ final class WorkerInputs {
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
     private final Map<SimulatedStage, LocationTable> tables = new LinkedHashMap<>();
+    private final Set<SimulatedStage> requestedBroadcasts = new HashSet<>();
     private final Set<SimulatedStage> cachedBroadcasts = new HashSet<>();
     private final Set<SimulatedWorker> avoidedPeers = new HashSet<>();
     private final Set<SimulatedWorker> recentlyReportedPeers = new HashSet<>();
@@ -64,7 +65,13 @@ final class WorkerInputs {
             getTable(stage).removeReference();
             tables.remove(stage);
         }
+        requestedBroadcasts.removeIf(stageFilter);
         cachedBroadcasts.removeIf(stageFilter);
+    }
+
+    /** Returns whether this is the worker's first request for {@code stage}. */
+    boolean requestBroadcast(SimulatedStage stage) {
+        return requestedBroadcasts.add(stage);
     }
 
     boolean isBroadcastCached(SimulatedStage stage) {

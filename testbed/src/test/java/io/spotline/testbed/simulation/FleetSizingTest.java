@@ -17,16 +17,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A night of 40 workers: 3,000 s of input at the store's cap, then 3,000 s of computation. */
+/** A trial of 40 workers: 3,000 s of input at the store's cap, then 3,000 s of computation. */
 class FleetSizingTest {
     private static final int WORKER_COUNT = 40;
     private static final StoreProfile STORE = new StoreProfile(100e6, 0, 0.1);
     private static final double LARGE_DISK_BYTES = 1e12;
     private static final double FAST_LINK_BYTES_PER_SECOND = 1e9;
 
-    private record Night(double inputCpuSeconds, double diskBytes, double linkBytesPerSecond) {
-        static final Night STORE_LIMITED =
-                new Night(10_000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
+    private record Trial(double inputCpuSeconds, double diskBytes, double linkBytesPerSecond) {
+        static final Trial STORE_LIMITED =
+                new Trial(10_000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
 
         SimulationResult runJob(boolean autoscales, TraceEvent... events) {
             return runJob(WORKER_COUNT, PolicyKind.COPIES_2, autoscales, events);
@@ -42,7 +42,7 @@ class FleetSizingTest {
                             OutputKind.OUTPUT_KIND_SHUFFLED,
                             1600,
                             300e9,
-                            1e9,
+                            TaskCounts.findRawBytes(1600),
                             1e9,
                             inputCpuSeconds,
                             0.3,
@@ -52,7 +52,7 @@ class FleetSizingTest {
                             "write",
                             List.of(JobProfile.createInput(0, InputKind.INPUT_KIND_SHUFFLE)),
                             OutputKind.OUTPUT_KIND_SINK,
-                            1600,
+                            0,
                             0,
                             1e6,
                             1e6,
@@ -61,18 +61,23 @@ class FleetSizingTest {
                             0));
             FleetProfile fleet =
                     new FleetProfile(
-                            workerCount, 2, diskBytes, linkBytesPerSecond, 0.5e9, 2.5e-9, 0, 0);
+                            workerCount,
+                            2,
+                            diskBytes,
+                            new NetworkProfile(linkBytesPerSecond, 0.5e9, 2.5e-9),
+                            0,
+                            0);
             if (autoscales) {
                 fleet = fleet.withAutoscaling(AutoscalingConfig.DEFAULT_WORKER_STARTUP_TIME);
             }
             Scenario scenario =
                     Scenario.createBaseline(
-                                    new JobProfile("night", stages),
+                                    new JobProfile("trial", stages),
                                     fleet,
                                     STORE,
                                     ControlProfile.FULL_SIZE,
                                     40_000)
-                            .withNight(
+                            .withTrial(
                                     policy,
                                     new Trace(List.of(events)),
                                     RevocationStatistics.getDefaultInstance(),
@@ -93,8 +98,8 @@ class FleetSizingTest {
 
     @Test
     void releasesWorkersThatWaitForStoreAndRegrowsBeforeNextStage() {
-        SimulationResult fixed = Night.STORE_LIMITED.runJob(false);
-        SimulationResult scaled = Night.STORE_LIMITED.runJob(true);
+        SimulationResult fixed = Trial.STORE_LIMITED.runJob(false);
+        SimulationResult scaled = Trial.STORE_LIMITED.runJob(true);
 
         JobReport report = scaled.report();
         assertThat(fixed.report().getReleasedWorkerCount()).isZero();
@@ -112,20 +117,20 @@ class FleetSizingTest {
 
     @Test
     void keepsWorkersWhileCpuLimitsInput() {
-        Night night = new Night(300_000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
+        Trial trial = new Trial(300_000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
 
-        assertThat(night.runJob(true).report().getReleasedWorkerCount()).isZero();
+        assertThat(trial.runJob(true).report().getReleasedWorkerCount()).isZero();
     }
 
     @Test
     void regrowsIfEachRequestHasItsOwnLimit() {
-        Night night = new Night(10_000, LARGE_DISK_BYTES, 1e6);
-        JobReport report = night.runJob(true).report();
+        Trial trial = new Trial(10_000, LARGE_DISK_BYTES, 1e6);
+        JobReport report = trial.runJob(true).report();
 
         assertThat(report.getReleasedWorkerCount()).isPositive();
         assertThat(getWorkerCountAt(report, 1200)).isEqualTo(WORKER_COUNT);
         assertThat(report.getWallSeconds())
-                .isLessThan(night.runJob(false).report().getWallSeconds() + 400);
+                .isLessThan(trial.runJob(false).report().getWallSeconds() + 400);
     }
 
     @Test
@@ -134,7 +139,7 @@ class FleetSizingTest {
                 IntStream.range(0, WORKER_COUNT)
                         .mapToObj(slot -> new TraceEvent(1200, TraceEvent.Kind.PAUSE, slot, 30))
                         .toArray(TraceEvent[]::new);
-        JobReport report = Night.STORE_LIMITED.runJob(true, pauses).report();
+        JobReport report = Trial.STORE_LIMITED.runJob(true, pauses).report();
 
         assertThat(report.getDecisionsList())
                 .extracting(PolicyDecision::getDescription)
@@ -144,7 +149,7 @@ class FleetSizingTest {
 
     @Test
     void keepsEnoughDisksForData() {
-        SimulationResult result = new Night(10_000, 400e6, FAST_LINK_BYTES_PER_SECOND).runJob(true);
+        SimulationResult result = new Trial(10_000, 400e6, FAST_LINK_BYTES_PER_SECOND).runJob(true);
 
         assertThat(getWorkerCountAt(result.report(), 2000)).isBetween(17, 25);
         assertThat(result.measurements().diskFullCount()).isZero();
@@ -152,8 +157,8 @@ class FleetSizingTest {
 
     @Test
     void keepsOneWorkerPerCopyAndReleasesTheOthers() {
-        Night night = new Night(1000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
-        JobReport report = night.runJob(8, PolicyKind.COPIES_3, true).report();
+        Trial trial = new Trial(1000, LARGE_DISK_BYTES, FAST_LINK_BYTES_PER_SECOND);
+        JobReport report = trial.runJob(8, PolicyKind.COPIES_3, true).report();
 
         assertThat(getWorkerCountAt(report, 2000)).isBetween(3, 4);
     }
@@ -161,7 +166,7 @@ class FleetSizingTest {
     @Test
     void newLeaderKeepsSmallFleet() {
         JobReport report =
-                Night.STORE_LIMITED
+                Trial.STORE_LIMITED
                         .runJob(true, new TraceEvent(1200, TraceEvent.Kind.KILL_LEADER, 0, 0))
                         .report();
 

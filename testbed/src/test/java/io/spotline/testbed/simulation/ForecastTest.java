@@ -101,7 +101,7 @@ class ForecastTest {
     }
 
     @Test
-    void reportsBillRatioOfBadNightWithinTenPercent() {
+    void reportsBillRatioOfBadTrialWithinTenPercent() {
         SimulatedJob baseline =
                 cluster.submitJob(
                         0, scenario.job(), JobOptions.newBuilder().setPolicy("lineage").build());

@@ -1,9 +1,11 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +14,9 @@ import java.util.stream.IntStream;
 
 /** Generates random stage graphs with all input kinds, unions and several sinks. */
 final class RandomJobs {
+    /** Fits the smallest disk budget of {@link RandomSchedule} with any spread. */
+    private static final double MAX_MEAN_PARTITION_BYTES = 20e6;
+
     private RandomJobs() {}
 
     static JobProfile generateJob(SplittableRandom random) {
@@ -36,26 +41,42 @@ final class RandomJobs {
                                 : OutputKind.OUTPUT_KIND_SHUFFLED;
                 unreadStages.add(stageIndex);
             }
-            int taskCount =
-                    Math.min(
-                            random.nextInt(maxTaskCount) + 1,
-                            JobProfile.computeMaxTaskCount(inputs, stages));
-            double storedBytes =
-                    random.nextInt(20) == 0 ? 0 : taskCount * random.nextDouble(1e3, 20e6);
+            String name = "stage-" + stageIndex;
+            int sourceTaskCount = random.nextInt(maxTaskCount) + 1;
+            double rawBytes = TaskCounts.findRawBytes(random.nextInt(maxTaskCount) + 1);
             stages.add(
                     new StageProfile(
-                            "stage-" + stageIndex,
+                            name, inputs, outputKind, sourceTaskCount, 0, rawBytes, 0, 1, 0, 0));
+            double largestFraction = findLargestTaskSeconds(stages);
+            stages.set(
+                    stageIndex,
+                    new StageProfile(
+                            name,
                             inputs,
                             outputKind,
-                            taskCount,
-                            inputs.isEmpty() && random.nextInt(5) > 0 ? taskCount * 10e6 : 0,
-                            2 * storedBytes,
-                            storedBytes,
-                            taskCount * maxTaskSeconds * random.nextDouble(0.05, 1),
+                            sourceTaskCount,
+                            inputs.isEmpty() && random.nextInt(5) > 0 ? sourceTaskCount * 10e6 : 0,
+                            rawBytes,
+                            random.nextInt(20) == 0
+                                    ? 0
+                                    : random.nextDouble(1e3, MAX_MEAN_PARTITION_BYTES)
+                                            / largestFraction,
+                            maxTaskSeconds * random.nextDouble(0.05, 1) / largestFraction,
                             random.nextDouble(0.9),
                             0));
         }
         return new JobProfile("random", stages);
+    }
+
+    /** Returns the longest task of the last stage, in the engine's layout. */
+    private static double findLargestTaskSeconds(List<StageProfile> stages) {
+        SimulatedJob job =
+                new SimulatedJob(
+                        1, new JobProfile("draft", stages), JobOptions.getDefaultInstance());
+        return Arrays.stream(job.stages.getLast().partitions)
+                .mapToDouble(partition -> partition.taskSeconds)
+                .max()
+                .orElseThrow();
     }
 
     private static List<StageInput> generateInputs(

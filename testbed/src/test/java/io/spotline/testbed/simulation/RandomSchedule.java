@@ -131,9 +131,8 @@ final class RandomSchedule {
                                 + storedBytes
                                         / workerCount
                                         * chooseElement(random, List.of(1.0, 2.0, 50.0)),
-                        200e6,
-                        100e6,
-                        1e-9,
+                        new NetworkProfile(
+                                200e6, 100e6, 1e-9, 1e-9, 1e-4, 1e-3, random.nextDouble(1, 2)),
                         random.nextDouble(3),
                         random.nextDouble(1));
         StoreProfile store =
@@ -151,7 +150,7 @@ final class RandomSchedule {
                         random.nextDouble(0.2, 1),
                         5);
         return Scenario.createBaseline(job, fleetChange.apply(fleet), store, control, 0)
-                .withNight(
+                .withTrial(
                         PolicyKind.ADAPTIVE,
                         Trace.EMPTY,
                         RevocationStatistics.getDefaultInstance(),
@@ -241,9 +240,9 @@ final class RandomSchedule {
     }
 
     private void revokeBurst(double noticeSeconds) {
-        double share = random.nextBoolean() ? 0.5 : 1;
+        double fraction = random.nextBoolean() ? 0.5 : 1;
         for (int slotIndex = 0; slotIndex < slotRestoreSeconds.length; slotIndex++) {
-            if (random.nextDouble() < share) {
+            if (random.nextDouble() < fraction) {
                 revokeSlot(slotIndex, noticeSeconds);
             }
         }
@@ -283,7 +282,7 @@ final class RandomSchedule {
         boolean wasReachable = cluster.store.isReachable();
         cluster.store.outageCount += increment;
         if (wasReachable != cluster.store.isReachable()) {
-            cluster.leader.noteStoreReachability();
+            cluster.leader.recordStoreReachability();
         }
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RevocationStatistics;
@@ -16,6 +18,7 @@ import io.spotline.testbed.trace.TraceEvent.Kind;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -42,22 +45,23 @@ class SimulationTest {
                             index == stageCount - 1
                                     ? OutputKind.OUTPUT_KIND_SINK
                                     : OutputKind.OUTPUT_KIND_SHUFFLED,
-                            32,
+                            index == 0 ? 32 : 0,
                             index == 0 ? sourceBytes : 0,
-                            320e6,
+                            TaskCounts.findRawBytes(32),
                             320e6,
                             320,
                             0,
                             0));
         }
-        FleetProfile fleet = new FleetProfile(8, 2, 100e9, 1.25e9, 0.5e9, 2.5e-9, 0, 0);
+        FleetProfile fleet =
+                new FleetProfile(8, 2, 100e9, new NetworkProfile(1.25e9, 0.5e9, 2.5e-9), 0, 0);
         return Scenario.createBaseline(
                 new JobProfile("chain", stages), fleet, store, ControlProfile.FULL_SIZE, 3600);
     }
 
     static Scenario createChain(PolicyKind policy, TraceEvent... events) {
         return createChain(4, 1e9, StoreProfile.SPLIT)
-                .withNight(policy, new Trace(List.of(events)), NO_HISTORY, 1);
+                .withTrial(policy, new Trace(List.of(events)), NO_HISTORY, 1);
     }
 
     private static SimulationResult runJob(Scenario scenario) {
@@ -109,15 +113,19 @@ class SimulationTest {
                                 StoreProfile.SPLIT,
                                 ControlProfile.FULL_SIZE,
                                 3600)
-                        .withNight(PolicyKind.ADAPTIVE, new Trace(List.of(events)), NO_HISTORY, 1));
+                        .withTrial(PolicyKind.ADAPTIVE, new Trace(List.of(events)), NO_HISTORY, 1));
     }
 
     @Test
     void makesFewerCopiesAfterMeasuringThatTheyAreCostly() {
         SimulationResult cheap =
-                runOnFleet(new FleetProfile(8, 2, 100e9, 1.25e9, 0.5e9, 2e-9, 0, 0));
+                runOnFleet(
+                        new FleetProfile(
+                                8, 2, 100e9, new NetworkProfile(1.25e9, 0.5e9, 2e-9), 0, 0));
         SimulationResult costly =
-                runOnFleet(new FleetProfile(8, 2, 100e9, 1.25e9, 0.5e9, 400e-9, 0, 0));
+                runOnFleet(
+                        new FleetProfile(
+                                8, 2, 100e9, new NetworkProfile(1.25e9, 0.5e9, 400e-9), 0, 0));
         assertThat(costly.measurements().copiedBytes())
                 .isPositive()
                 .isLessThan(cheap.measurements().copiedBytes() / 2);
@@ -154,7 +162,7 @@ class SimulationTest {
         Trace trace = TraceGenerator.generateTrace(TraceProfile.CRASH, 3, 0).scaleTime(40);
         Scenario scenario =
                 createChain(10, 1e9, StoreProfile.SHARED)
-                        .withNight(PolicyKind.ADAPTIVE, trace, NO_HISTORY, 3);
+                        .withTrial(PolicyKind.ADAPTIVE, trace, NO_HISTORY, 3);
         SimulationResult result = runJob(scenario);
         assertThat(result.report().getLeaderChangeCount()).isEqualTo(2);
         assertThat(runJob(scenario)).isEqualTo(result);
@@ -174,7 +182,7 @@ class SimulationTest {
                                                 original.control(),
                                                 3600))
                                 .report();
-        JobProfile profile = JobProfile.fromReport(report);
+        JobProfile profile = JobProfile.fromReport(report, original.fleet().network());
         assertThat(runProfile.apply(profile).getWallSeconds())
                 .isCloseTo(report.getWallSeconds(), withinPercentage(3));
         JobReport scaledReport = runProfile.apply(profile.scaleData(4));
@@ -184,15 +192,31 @@ class SimulationTest {
     }
 
     @Test
+    void fullSizeJobHasTheEnginesTaskCountsAndAnIdealTimeOf8000Seconds() {
+        SimulatedJob job =
+                new SimulatedJob(
+                        1, JobProfile.createFullSize(false), JobOptions.getDefaultInstance());
+
+        assertThat(job.stages.get(1).partitions)
+                .hasSize(PartitionCounts.chooseTaskCount(7_500_000_000_000L));
+        assertThat(
+                        job.stages.stream()
+                                .flatMap(stage -> Arrays.stream(stage.partitions))
+                                .mapToDouble(partition -> partition.taskSeconds)
+                                .sum())
+                .isCloseTo(8000 * 800 * 8, withinPercentage(0.01));
+    }
+
+    @Test
     void rejectsTheReportOfAnUnfinishedJob() {
         JobReport report = JobReport.newBuilder().setState(JobStates.RUNNING).build();
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> JobProfile.fromReport(report))
+                .isThrownBy(() -> JobProfile.fromReport(report, NetworkProfile.DATACENTER))
                 .withMessageContaining("state='running'");
     }
 
     @Test
-    void historyAccumulatesOverEarlierNights() {
+    void historyAccumulatesOverEarlierTrials() {
         History history = new History(NO_HISTORY, 3, null);
         RevocationStatistics statistics =
                 history.computeStatistics(
@@ -201,7 +225,7 @@ class SimulationTest {
     }
 
     @Test
-    void sweepComparesNightsWithTheBaseline() {
+    void sweepComparesTrialsWithTheBaseline() {
         Trace prices =
                 new Trace(
                         IntStream.range(0, Trace.POOL_COUNT)

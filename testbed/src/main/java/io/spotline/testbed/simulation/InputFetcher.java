@@ -1,0 +1,150 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.testbed.simulation.TaskAttempt.Phase;
+import java.util.function.Consumer;
+
+/** Fetches the inputs of one worker's attempts, and waits for unavailable partitions. */
+final class InputFetcher {
+    private static final double SUMMARY_BYTES = 1024;
+    private static final double FETCH_RETRY_SECONDS = 0.5;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedWorker worker;
+    private final Consumer<TaskAttempt> onInputsFetched;
+
+    InputFetcher(
+            SimulatedCluster cluster,
+            SimulatedWorker worker,
+            Consumer<TaskAttempt> onInputsFetched) {
+        this.cluster = cluster;
+        this.worker = worker;
+        this.onInputsFetched = onInputsFetched;
+    }
+
+    /** Fetches the ranges in {@code attempt.spec} concurrently. */
+    void startFetches(TaskAttempt attempt) {
+        Runnable onCompletion =
+                () -> {
+                    if (--attempt.pendingFetchCount == 0) {
+                        attempt.fetchEndMicros = cluster.clock.getNowMicros();
+                        completeInputs(attempt);
+                    }
+                };
+        attempt.pendingFetchCount = 1;
+        for (int inputIndex = 0; inputIndex < attempt.spec.getInputsCount(); inputIndex++) {
+            if (needsHolders(attempt, inputIndex)) {
+                attempt.pendingFetchCount++;
+                startFetch(attempt, inputIndex, onCompletion);
+            }
+        }
+        worker.scheduleAfter(0, onCompletion);
+    }
+
+    /** Throws {@link InvariantViolationException} if an unfinished fetch has no location table. */
+    void checkLocationTables(TaskAttempt attempt) {
+        for (int index = attempt.inputIndex; index < attempt.spec.getInputsCount(); index++) {
+            if (attempt.needsInputs() && needsHolders(attempt, index)) {
+                worker.inputs.getTable(attempt.partition.stage.getInputStage(index));
+            }
+        }
+    }
+
+    private static InputKind getInputKind(TaskAttempt attempt, int inputIndex) {
+        return attempt.partition.stage.profile.inputs().get(inputIndex).getKind();
+    }
+
+    private boolean needsHolders(TaskAttempt attempt, int inputIndex) {
+        InputRange range = attempt.spec.getInputs(inputIndex);
+        return getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_BROADCAST
+                ? !worker.inputs.isBroadcastCached(
+                        attempt.partition.stage.getInputStage(inputIndex))
+                : range.getFirstPartition() < range.getEndPartition();
+    }
+
+    private void startFetch(TaskAttempt attempt, int inputIndex, Runnable onCompletion) {
+        SimulatedStage inputStage = attempt.partition.stage.getInputStage(inputIndex);
+        LocationTable table = worker.inputs.getTable(inputStage);
+        InputRange range = attempt.spec.getInputs(inputIndex);
+        switch (getInputKind(attempt, inputIndex)) {
+            case INPUT_KIND_SHUFFLE ->
+                    table.shuffleHolders.startFetch(
+                            worker,
+                            inputStage.profile.storedBytes() * inputStage.computeFraction(range),
+                            onCompletion);
+            case INPUT_KIND_SUMMARY ->
+                    table.shuffleHolders.startFetch(
+                            worker, SUMMARY_BYTES * inputStage.partitions.length, onCompletion);
+            case INPUT_KIND_BROADCAST ->
+                    worker.scheduleAfter(fetchBroadcast(inputStage), onCompletion);
+            case INPUT_KIND_NARROW, UNRECOGNIZED ->
+                    worker.scheduleAfter(fetchPartitions(inputStage, table, range), onCompletion);
+        }
+    }
+
+    /** Returns the fetch's seconds. Readers serve each other, so each sends what it receives. */
+    private double fetchBroadcast(SimulatedStage inputStage) {
+        if (!worker.inputs.requestBroadcast(inputStage)) {
+            // The attempt waits for the fetch that an earlier attempt has queued.
+            return worker.machine.receiveFetch(0, 0);
+        }
+        double byteCount = inputStage.profile.storedBytes();
+        int requestCount = inputStage.partitions.length;
+        return Math.max(
+                worker.machine.serveFetch(byteCount, requestCount),
+                worker.machine.receiveFetch(byteCount, requestCount));
+    }
+
+    /** Returns the seconds to fetch the partitions in {@code range} that are not local. */
+    private double fetchPartitions(
+            SimulatedStage inputStage, LocationTable table, InputRange range) {
+        double maxSeconds = 0;
+        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
+            SimulatedPartition partition = inputStage.partitions[index];
+            if (worker.disk.findReplica(partition) != null) {
+                continue;
+            }
+            double byteCount = (double) partition.storedBytes;
+            SimulatedWorker holder = table.getPrimaryHolder(index);
+            if (holder != null && holder.isResponsive()) {
+                worker.machine.connectToPeer(holder);
+                maxSeconds = Math.max(maxSeconds, holder.machine.serveFetch(byteCount, 1));
+            }
+            maxSeconds = Math.max(maxSeconds, worker.machine.receiveFetch(byteCount, 1));
+        }
+        return maxSeconds;
+    }
+
+    private void completeInputs(TaskAttempt attempt) {
+        if (!attempt.needsInputs()) {
+            return;
+        }
+        for (; attempt.inputIndex < attempt.spec.getInputsCount(); attempt.inputIndex++) {
+            if (!needsHolders(attempt, attempt.inputIndex)) {
+                continue;
+            }
+            SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.inputIndex);
+            InputRange range = attempt.spec.getInputs(attempt.inputIndex);
+            LocationTable table = worker.inputs.getTable(inputStage);
+            if (cluster.hasPrivateTables) {
+                worker.inputs.probeHolders(inputStage, range);
+            }
+            if (table.isBlocked(range, attempt.fetchEndMicros)) {
+                attempt.phase = Phase.BLOCKED;
+                Runnable retry = () -> completeInputs(attempt);
+                if (cluster.hasPrivateTables) {
+                    worker.scheduleAfter(FETCH_RETRY_SECONDS, retry);
+                } else {
+                    table.addWaiter(
+                            range, attempt.fetchEndMicros, () -> worker.runWhenResponsive(retry));
+                }
+                return;
+            }
+            if (getInputKind(attempt, attempt.inputIndex) == InputKind.INPUT_KIND_BROADCAST) {
+                worker.inputs.cacheBroadcast(inputStage);
+            }
+        }
+        onInputsFetched.accept(attempt);
+    }
+}

@@ -1,0 +1,117 @@
+package io.spotline.testbed.simulation;
+
+import java.util.BitSet;
+
+/**
+ * One worker's CPU, link and connections. Network work has priority over tasks and uses all cores.
+ * Each method that adds traffic returns the seconds until this end has handled it.
+ */
+final class WorkerMachine {
+    /** Multiples of this number are evenly distributed modulo 1, for any fleet size. */
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
+    private static final double TIMER_RESOLUTION_SECONDS = 1e-6;
+
+    /** The CPU speed, relative to the fleet's mean. */
+    final double speed;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedWorker worker;
+    private final NetworkProfile network;
+
+    /** Converts CPU seconds at both ends together to seconds of this machine. */
+    private final double cpuTimeFactor;
+
+    private final SharedResource cpu = new SharedResource();
+    private final SharedResource inboundLink = new SharedResource();
+    private final SharedResource outboundLink = new SharedResource();
+    private final SharedResource inboundCopyLimit = new SharedResource();
+    private final SharedResource outboundCopyLimit = new SharedResource();
+    private final BitSet connectedWorkerIds = new BitSet();
+
+    WorkerMachine(SimulatedCluster cluster, SimulatedWorker worker) {
+        this.cluster = cluster;
+        this.worker = worker;
+        network = cluster.fleet.network();
+        speed = network.computeSpeed((0.5 + worker.slotIndex * GOLDEN_RATIO) % 1);
+        cpuTimeFactor = 0.5 / (speed * cluster.fleet.slotCount());
+        connectedWorkerIds.set((int) worker.workerId);
+    }
+
+    /** Returns the task clock, which stops during pauses and while the CPU does network work. */
+    double getTaskClockSeconds() {
+        return cpu.getIdleSeconds(worker.getResponsiveSeconds());
+    }
+
+    /** Runs {@code action} when the task clock reaches {@code dueSeconds}. */
+    void scheduleAtTaskClock(double dueSeconds, Runnable action) {
+        double delaySeconds =
+                Math.max(0, dueSeconds - getTaskClockSeconds())
+                        + cpu.getBacklogSeconds(worker.getResponsiveSeconds());
+        worker.scheduleAfter(
+                delaySeconds,
+                () -> {
+                    if (dueSeconds - getTaskClockSeconds() > TIMER_RESOLUTION_SECONDS) {
+                        scheduleAtTaskClock(dueSeconds, action);
+                    } else {
+                        action.run();
+                    }
+                });
+    }
+
+    double receiveFetch(double byteCount, int requestCount) {
+        return addFetch(inboundLink, byteCount, requestCount);
+    }
+
+    double serveFetch(double byteCount, int requestCount) {
+        return addFetch(outboundLink, byteCount, requestCount);
+    }
+
+    /** Returns the seconds until both ends have handled the copy. */
+    double receiveCopy(SimulatedWorker source, double byteCount, double cpuSeconds) {
+        connectToPeer(source);
+        WorkerMachine sender = source.machine;
+        return Math.max(
+                addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
+                sender.addCopy(
+                        sender.outboundLink, sender.outboundCopyLimit, byteCount, cpuSeconds));
+    }
+
+    void connectToPeers(BitSet workerIds) {
+        BitSet newWorkerIds = (BitSet) workerIds.clone();
+        newWorkerIds.andNot(connectedWorkerIds);
+        for (int id = newWorkerIds.nextSetBit(0); id >= 0; id = newWorkerIds.nextSetBit(id + 1)) {
+            connectToPeer(cluster.getWorker(id));
+        }
+    }
+
+    void connectToPeer(SimulatedWorker peer) {
+        if (!connectedWorkerIds.get((int) peer.workerId) && peer.isResponsive()) {
+            connectedWorkerIds.set((int) peer.workerId);
+            addFetchCpuTime(network.connectionCpuSeconds());
+            peer.machine.addFetchCpuTime(network.connectionCpuSeconds());
+        }
+    }
+
+    private double addFetch(SharedResource link, double byteCount, int requestCount) {
+        return Math.max(
+                link.addFetchWork(
+                        worker.getResponsiveSeconds(), byteCount / network.linkBytesPerSecond()),
+                addFetchCpuTime(network.computeFetchCpuSeconds(byteCount, requestCount)));
+    }
+
+    private double addFetchCpuTime(double cpuSeconds) {
+        return cpu.addFetchWork(worker.getResponsiveSeconds(), cpuSeconds * cpuTimeFactor);
+    }
+
+    private double addCopy(
+            SharedResource link, SharedResource copyLimit, double byteCount, double cpuSeconds) {
+        double nowSeconds = worker.getResponsiveSeconds();
+        double transferSeconds =
+                Math.max(
+                        link.addCopyWork(nowSeconds, byteCount / network.linkBytesPerSecond()),
+                        copyLimit.addCopyWork(
+                                nowSeconds, byteCount / network.copyBytesPerSecond()));
+        return Math.max(transferSeconds, cpu.addCopyWork(nowSeconds, cpuSeconds * cpuTimeFactor));
+    }
+}
