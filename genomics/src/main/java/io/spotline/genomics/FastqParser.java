@@ -50,7 +50,10 @@ final class FastqParser {
             bases = readWrappedBases(bases);
         }
         if (lines.getLength() > 1 && !isTitleRepeated(title)) {
-            throw createException("the text after '+' differs from the title");
+            lines.stripTrailingSpaces();
+            if (lines.getLength() > 1) {
+                throw createException("the text after '+' differs from the title");
+            }
         }
         if (!lines.tryReadLineWithin(MIN_QUALITY, MAX_QUALITY)) {
             // The empty last line of an empty read is absent if the file has no final line feed.
@@ -58,6 +61,7 @@ final class FastqParser {
                 return new FastqRecord(title, bases, bases);
             }
             requireLine("qualities");
+            lines.stripTrailingSpaces();
             validateQualities();
         }
         byte[] qualities = copyLine();
@@ -111,6 +115,7 @@ final class FastqParser {
     }
 
     private void validateBases() {
+        lines.stripTrailingSpaces();
         int index = Sequences.findInvalidBase(lines.getBuffer(), lines.getStart(), lines.getEnd());
         if (index < lines.getEnd()) {
             throw createException("invalid base " + Sequences.describeByte(lines, index));

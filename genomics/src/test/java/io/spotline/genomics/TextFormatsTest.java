@@ -156,6 +156,13 @@ class TextFormatsTest {
     }
 
     @Test
+    void ignoresTrailingSpacesInFastq() throws IOException {
+        assertThat(readRecords(new FastqFormat(), "@a\nAC \n+ \nII  \n".repeat(3), 7))
+                .extracting(read -> decode(read.bases()) + "|" + decode(read.qualities()))
+                .containsExactly("AC|II", "AC|II", "AC|II");
+    }
+
+    @Test
     void readsSpaceSeparatedBed() throws IOException {
         assertThat(readRecords(new BedFormat(), "chr1 1 2\n chr1  3 4 g 0 + 5  6 \n", 5))
                 .containsExactly(
