@@ -124,6 +124,28 @@ class FailureModesIT {
     }
 
     @Test
+    void keepsCommittedPartsAfterAUserHasMovedTheManifest() throws Exception {
+        startCluster();
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.awaitCorrectOutput(jobId);
+        String manifestUri = OutputLayout.getManifestUri(OUTPUT_URI);
+        byte[] manifest = cluster.store.readBytes(manifestUri);
+        String partUri = cluster.store.listObjects(OUTPUT_URI + "/_parts/").getFirst().uri();
+        String staleAttemptUri =
+                partUri.replaceFirst("[0-9a-f]{16}/part-", "f".repeat(16) + "/part-");
+
+        cluster.store.deleteObject(manifestUri);
+        cluster.store.putBytes(staleAttemptUri, new byte[1]);
+        // A new leader repeats the cleanup at once.
+        cluster.revokeLeader(List.of());
+        waitUntil("the cleanup has run", () -> cluster.store.findObject(staleAttemptUri).isEmpty());
+
+        assertThat(cluster.store.findObject(manifestUri)).isEmpty();
+        cluster.store.putBytes(manifestUri, manifest);
+        cluster.awaitCorrectOutput(jobId);
+    }
+
+    @Test
     void freesDisksAndStoreAfterFailureCancellationAndSuccess() throws Exception {
         startCluster();
         cluster.holdStage(1);
