@@ -36,6 +36,8 @@ spec:
                 fieldRef: {fieldPath: status.podIP}
           resources:
             requests: {cpu: "7", memory: 28Gi, ephemeral-storage: 500Gi}
+            # Set singleProcessOOMKill in the kubelet's configuration. Otherwise the kernel kills the
+            # supervisor with the JVM, and a task that exhausts the memory looks like a revocation.
             limits: {memory: 28Gi}
           volumeMounts:
             - {name: credentials, mountPath: /etc/spotline/credentials, readOnly: true}

@@ -1,5 +1,7 @@
 """The processes of a cluster, each under a supervisor that restarts it."""
 
+import contextlib
+import os
 import random
 import shutil
 import signal
@@ -155,8 +157,15 @@ class Node:
 
     def send_signal(self, number: signal.Signals) -> None:
         with self.lock:
-            if self.process:
-                self.process.send_signal(number)
+            if not self.process:
+                return
+            self.process.send_signal(number)
+            # A worker's process is a supervisor, which cannot forward SIGSTOP to its JVM.
+            pid = self.process.pid
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                children = Path(f"/proc/{pid}/task/{pid}/children").read_text()
+                for child_pid in children.split():
+                    os.kill(int(child_pid), number)
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.data_directory, ignore_errors=True)

@@ -14,6 +14,10 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../bin/supervise-worker.sh</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
+    <file>
       <source>../bin/find-jdk.sh</source>
       <outputDirectory>bin</outputDirectory>
     </file>

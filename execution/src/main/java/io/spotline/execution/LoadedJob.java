@@ -18,6 +18,9 @@ public interface LoadedJob extends AutoCloseable {
      */
     PartitionInfo runTask(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
 
+    /** Returns the loader of the job's classes. */
+    ClassLoader getClassLoader();
+
     /** Drops tables that were built from the broadcast output of {@code stageIndex}. */
     void releaseBroadcast(int stageIndex);
 

@@ -3,6 +3,7 @@ package io.spotline.worker;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.ProcessRecord;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.StatePosition;
@@ -17,6 +18,7 @@ import io.spotline.protocol.transport.StandbyConnections;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.process.CrashRecord;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +56,7 @@ final class LeaderSession implements EventSink {
 
     private final WorkerLoop loop;
     private final Owner owner;
+    private final CrashRecord crashRecord;
     private final List<InetSocketAddress> addresses;
     private final StandbyConnections connections;
     private final List<WorkerEvent> pendingEvents = new ArrayList<>();
@@ -66,7 +69,13 @@ final class LeaderSession implements EventSink {
     private int failureCount;
 
     LeaderSession(
-            WorkerConfig config, long workerId, WorkerLoop loop, Transport transport, Owner owner) {
+            WorkerConfig config,
+            long workerId,
+            WorkerLoop loop,
+            Transport transport,
+            CrashRecord crashRecord,
+            Owner owner) {
+        this.crashRecord = crashRecord;
         this.loop = loop;
         this.owner = owner;
         addresses = config.coordinatorAddresses();
@@ -76,6 +85,13 @@ final class LeaderSession implements EventSink {
                         new ControlTimeouts(config.heartbeatInterval(), config.leaderTimeout()),
                         workerId,
                         Listener::new);
+    }
+
+    /** Continues from the JVM whose partitions this worker has adopted. */
+    void adoptLeaderState(ProcessRecord predecessor) {
+        highestEpoch = predecessor.getLeaderEpoch();
+        resolvedPosition = predecessor.getResolvedPosition();
+        crashRecord.setLeaderState(highestEpoch, resolvedPosition);
     }
 
     boolean hasLeader() {
@@ -209,6 +225,8 @@ final class LeaderSession implements EventSink {
             resolvedPosition = message.getResolvedPosition();
         }
         owner.handleCommands(message);
+        // The commands have deleted the partitions that the new position does not cover.
+        crashRecord.setLeaderState(highestEpoch, resolvedPosition);
     }
 
     private void followHint(String leaderAddress) {

@@ -4,6 +4,7 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.protocol.message.WorkerEvent;
@@ -12,7 +13,9 @@ import io.spotline.worker.concurrent.LoopWatchdog;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.disk.PartitionAdoption;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
 import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
@@ -20,6 +23,7 @@ import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
 import io.spotline.worker.task.CommandDispatcher;
+import io.spotline.worker.task.LeakMonitor;
 import io.spotline.worker.task.SlotPool;
 import io.spotline.worker.task.StoreClient;
 import io.spotline.worker.task.TaskServices;
@@ -31,6 +35,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,9 +45,12 @@ public final class Worker implements AutoCloseable {
     private static final double DEFAULT_DISK_SHARE = 0.8;
     private static final int SLOTS_PER_SERVER_THREAD = 4;
     private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
+    private static final String OUT_OF_MEMORY_CAUSE =
+            "an OutOfMemoryError in the worker's own threads";
 
     private final long startNanos = System.nanoTime();
     private final WorkerConfig config;
+    private final Supervisor supervisor;
     private final long workerId;
     private final DataDirectory directory;
     private final Transport controlTransport;
@@ -53,6 +61,7 @@ public final class Worker implements AutoCloseable {
     private final MemoryPool memory;
     private final StoreClient store;
     private final SlotPool slots;
+    private final LeakMonitor leaks;
     private final BroadcastRelay relay = new BroadcastRelay();
     private final PartitionServer server;
     private final CommandDispatcher dispatcher;
@@ -60,24 +69,44 @@ public final class Worker implements AutoCloseable {
     private volatile int port;
     private volatile boolean hasFailed;
     private OptionalLong noticeDeadlineNanos = OptionalLong.empty();
+    private @Nullable ProcessCrash unreportedCrash;
     private boolean isClosed;
 
-    private Worker(WorkerConfig config, long workerId, DataDirectory directory) throws IOException {
+    private Worker(
+            WorkerConfig config, Supervisor supervisor, long workerId, DataDirectory directory)
+            throws IOException {
+        this.supervisor = supervisor;
         this.config = config;
         this.workerId = workerId;
         this.directory = directory;
         long diskBudgetBytes =
-                config.diskBudgetBytes() > 0
-                        ? config.diskBudgetBytes()
-                        : (long) (DEFAULT_DISK_SHARE * directory.getUsableBytes());
+                supervisor
+                        .getPredecessor()
+                        .map(predecessor -> predecessor.record().getDiskBudgetBytes())
+                        .orElse(config.diskBudgetBytes());
+        if (diskBudgetBytes == 0) {
+            diskBudgetBytes = (long) (DEFAULT_DISK_SHARE * directory.getUsableBytes());
+        }
         controlTransport = new Transport(config.credentials(), "worker-control", 1);
         loopTransport = new Transport(config.credentials(), "worker-loop", 1);
         loop = new WorkerLoop(loopTransport.getEventLoops().next(), this::handleFailure);
-        session = new LeaderSession(config, workerId, loop, controlTransport, new SessionOwner());
+        session =
+                new LeaderSession(
+                        config,
+                        workerId,
+                        loop,
+                        controlTransport,
+                        supervisor.getCrashRecord(),
+                        new SessionOwner());
         partitions = new PartitionStore(loop, session, directory, diskBudgetBytes);
         memory = new MemoryPool(config.fetchBudgetBytes());
         store = new StoreClient(loop, session);
-        slots = new SlotPool(config.slotCount(), config.memoryBudgetBytes());
+        slots =
+                new SlotPool(
+                        config.slotCount(),
+                        config.memoryBudgetBytes(),
+                        supervisor.getCrashRecord());
+        leaks = new LeakMonitor(loop, slots, supervisor);
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
         CopyCpuMeter copyCpu = new CopyCpuMeter();
@@ -101,19 +130,31 @@ public final class Worker implements AutoCloseable {
                                 store,
                                 jars,
                                 slots,
+                                leaks,
+                                supervisor.getCrashRecord(),
                                 copyCpu,
                                 config.compression()));
     }
 
     /** Returns once the partition server listens. The worker finds the leader in the background. */
     public static Worker start(WorkerConfig config) throws IOException {
-        return start(config, LOOP_TIMEOUT);
+        return start(config, Supervisor.createAbsent());
     }
 
-    static Worker start(WorkerConfig config, Duration loopTimeout) throws IOException {
+    /** Like {@link #start(WorkerConfig)}, for a worker that has its JVM to itself. */
+    public static Worker start(WorkerConfig config, Supervisor supervisor) throws IOException {
+        return start(config, supervisor, LOOP_TIMEOUT);
+    }
+
+    static Worker start(WorkerConfig config, Supervisor supervisor, Duration loopTimeout)
+            throws IOException {
         long workerId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         Worker worker =
-                new Worker(config, workerId, new DataDirectory(config.dataDirectory(), workerId));
+                new Worker(
+                        config,
+                        supervisor,
+                        workerId,
+                        new DataDirectory(config.dataDirectory(), workerId));
         try {
             worker.startServices(loopTimeout);
         } catch (IOException | RuntimeException e) {
@@ -124,10 +165,12 @@ public final class Worker implements AutoCloseable {
     }
 
     private void startServices(Duration loopTimeout) throws IOException {
+        supervisor.getPredecessor().ifPresent(this::adoptState);
         port =
                 server.bindPort(
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
         relay.setLocalPeer(createPeer());
+        supervisor.getCrashRecord().beginRecord(workerId, partitions.getBudgetBytes());
         loop.postAction(session::connectCoordinators);
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
@@ -146,6 +189,13 @@ public final class Worker implements AutoCloseable {
                 config.slotCount());
     }
 
+    private void adoptState(Supervisor.Predecessor predecessor) {
+        PartitionAdoption.adoptPartitions(
+                directory, predecessor.record().getWorkerId(), partitions);
+        session.adoptLeaderState(predecessor.record());
+        unreportedCrash = predecessor.crash();
+    }
+
     private Peer createPeer() {
         return Peer.newBuilder()
                 .setWorkerId(workerId)
@@ -156,6 +206,11 @@ public final class Worker implements AutoCloseable {
 
     public long getWorkerId() {
         return workerId;
+    }
+
+    /** Returns whether the worker has begun to stop. A drain precedes that. */
+    public boolean isStopping() {
+        return stopRequest.getCount() == 0;
     }
 
     WorkerLoop getLoop() {
@@ -176,6 +231,7 @@ public final class Worker implements AutoCloseable {
                     }
                     LOG.info("Draining for at most {} ms", remainingTime.toMillis());
                     noticeDeadlineNanos = OptionalLong.of(deadlineNanos);
+                    leaks.forbidRestart();
                     session.reportEvent(WorkerEvent.newBuilder().setNotice(createNotice()));
                     loop.scheduleAction(remainingTime, () -> requestStop("the notice expired"));
                     stopIfDrainedWithoutLeader();
@@ -197,9 +253,13 @@ public final class Worker implements AutoCloseable {
     }
 
     private void handleFailure(Throwable failure) {
-        if (stopRequest.getCount() == 0) {
+        if (isStopping()) {
             LOG.debug("Failure during shutdown", failure);
             return;
+        }
+        if (failure instanceof OutOfMemoryError) {
+            // Job code that fills the heap makes any thread's allocation fail.
+            supervisor.restartJvm(OUT_OF_MEMORY_CAUSE, /* areAttemptsSuspect= */ true);
         }
         hasFailed = true;
         // These two steps allocate nothing, so they also work when the heap is exhausted.
@@ -233,6 +293,7 @@ public final class Worker implements AutoCloseable {
             return;
         }
         isClosed = true;
+        supervisor.getCrashRecord().clearRecord();
         stopRequest.countDown();
         // The leader learns of the loss first, and never of the failures that the shutdown causes.
         controlTransport.close();
@@ -263,6 +324,9 @@ public final class Worker implements AutoCloseable {
             if (noticeDeadlineNanos.isPresent()) {
                 registration.setNotice(createNotice());
             }
+            if (unreportedCrash != null) {
+                registration.setCrash(unreportedCrash);
+            }
             dispatcher.describeState(registration, completedStages);
             return registration;
         }
@@ -276,6 +340,7 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void handleCommands(LeaderMessage message) {
+            unreportedCrash = null;
             dispatcher.applyCommands(message);
             if (message.getReleased()) {
                 requestStop("the leader released it");

@@ -5,7 +5,9 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_FATAL;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.STARTED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_SUCCEEDED;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,9 +17,12 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.StorageUris;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +62,59 @@ class TaskTest extends TestCluster {
             assertThat(partition.getKey().getPartitionIndex()).isEqualTo(expectedIndex);
             assertThat(partition.getComputeMicros()).isPositive();
         }
+    }
+
+    @Test
+    void isolatedTaskSharesTheSlotsWithNoOther() throws Exception {
+        Node node = startNode(config -> config.setSlotCount(2));
+        occupySlot(node);
+        Path secondGate = Files.createDirectory(directory.resolve("second")).resolve("gate");
+        leaseTask(
+                node,
+                createSourceTask(1, List.of("block " + secondGate)).toBuilder()
+                        .setIsolated(true)
+                        .build());
+        leaseTask(node, createSourceTask(2, LINES).toBuilder().setPriority(-5).build());
+        for (int taskCount = 0; taskCount < 3; taskCount++) {
+            node.session().awaitEvent(INPUTS_FETCHED_ATTEMPT_ID);
+        }
+
+        Files.createFile(directory.resolve("gate"));
+        waitUntil(
+                "the isolated task runs", () -> Files.exists(secondGate.resolveSibling("blocked")));
+        Files.createFile(secondGate);
+
+        Supplier<List<WorkerEvent.EventCase>> slotEvents =
+                () ->
+                        node.session().events().stream()
+                                .map(WorkerEvent::getEventCase)
+                                .filter(
+                                        kind ->
+                                                kind == STARTED_ATTEMPT_ID
+                                                        || kind == TASK_SUCCEEDED)
+                                .toList();
+        waitUntil("all tasks have ended", () -> slotEvents.get().size() == 6);
+        assertThat(slotEvents.get())
+                .startsWith(
+                        STARTED_ATTEMPT_ID,
+                        TASK_SUCCEEDED,
+                        STARTED_ATTEMPT_ID,
+                        TASK_SUCCEEDED,
+                        STARTED_ATTEMPT_ID);
+        for (int expectedIndex = 0; expectedIndex < 3; expectedIndex++) {
+            assertThat(awaitSuccess(node.session()).getKey().getPartitionIndex())
+                    .isEqualTo(expectedIndex);
+        }
+    }
+
+    @Test
+    void absentInputIsRetriedBecauseOnlyThisWorkerMayLackIt() throws Exception {
+        Node node = startNode();
+        TaskSpec task = createSourceTask(0, LINES);
+        String uri = task.getSplits(0).getUri();
+        Files.delete(StorageUris.getPath(uri));
+        leaseTask(node, task);
+        assertThat(awaitFailure(node, FAILURE_KIND_TASK).getFailure().getMessage()).contains(uri);
     }
 
     @Test

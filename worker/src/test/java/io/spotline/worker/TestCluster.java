@@ -33,6 +33,7 @@ import io.spotline.storage.StorageUris;
 import io.spotline.worker.FakeLeader.Session;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.job.TestJob;
+import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -156,7 +157,7 @@ abstract class TestCluster {
     }
 
     Worker startWorker(WorkerConfig config, Duration loopTimeout) throws IOException {
-        workers.add(Worker.start(config, loopTimeout));
+        workers.add(Worker.start(config, Supervisor.createAbsent(), loopTimeout));
         return workers.getLast();
     }
 

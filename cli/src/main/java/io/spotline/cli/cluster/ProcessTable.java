@@ -122,12 +122,31 @@ public final class ProcessTable {
         for (String name : names) {
             findProcess(name).ifPresent(processes::add);
         }
+        // A worker's JVM can hold its port and its files for longer than its supervisor lives.
+        List<Long> childPids = processes.stream().flatMap(ProcessTable::listChildPids).toList();
         processes.forEach(ProcessHandle::destroyForcibly);
         signalGroups("KILL", processes);
         for (String name : names) {
             while (findProcess(name).isPresent()) {
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+        for (long pid : childPids) {
+            while (readIdentity(pid).isPresent()) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    /** Lists the main thread's children. {@link ProcessHandle#children} reads every process. */
+    private static Stream<Long> listChildPids(ProcessHandle process) {
+        Path file = Path.of("/proc/" + process.pid() + "/task/" + process.pid() + "/children");
+        try {
+            return Stream.of(Files.readString(file).split(" ", -1))
+                    .filter(pid -> !pid.isBlank())
+                    .map(Long::valueOf);
+        } catch (IOException _) {
+            return Stream.empty();
         }
     }
 

@@ -9,6 +9,7 @@ import io.spotline.protocol.security.Credentials;
 import io.spotline.worker.CloudProvider;
 import io.spotline.worker.Worker;
 import io.spotline.worker.WorkerConfig;
+import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -134,9 +135,9 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Worker worker = Worker.start(createConfig());
-        // The JVM runs on while a shutdown hook does, so the hook holds it until the drain ends.
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(worker)));
+        Supervisor supervisor = Supervisor.attachToLauncher();
+        Worker worker = Worker.start(createConfig(), supervisor);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(worker, supervisor)));
         return awaitExit(worker).getNumber();
     }
 
@@ -169,7 +170,11 @@ final class WorkerCommand implements Callable<Integer> {
                 .buildConfig();
     }
 
-    private static void drainAndHalt(Worker worker) {
+    /** The JVM runs on while a shutdown hook does, so this holds it until the drain ends. */
+    private static void handleShutdown(Worker worker, Supervisor supervisor) {
+        if (!worker.isStopping() && supervisor.recordExitCall()) {
+            return;
+        }
         worker.beginDrain();
         try {
             Runtime.getRuntime().halt(awaitExit(worker).getNumber());

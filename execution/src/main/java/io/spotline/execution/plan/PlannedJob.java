@@ -114,6 +114,11 @@ public final class PlannedJob implements LoadedJob {
     }
 
     @Override
+    public ClassLoader getClassLoader() {
+        return classLoader;
+    }
+
+    @Override
     public void releaseBroadcast(int stageIndex) {
         broadcastCache.releaseTables(stageIndex);
     }

@@ -22,7 +22,11 @@ public final class WorkerLoop implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final ExecutorService blockingPool =
             Executors.newCachedThreadPool(
-                    Thread.ofPlatform().daemon().name("worker-io-", 0).factory());
+                    Thread.ofPlatform()
+                            .daemon()
+                            .inheritInheritableThreadLocals(false)
+                            .name("worker-io-", 0)
+                            .factory());
 
     public WorkerLoop(EventLoop eventLoop, Consumer<Throwable> failureHandler) {
         this.eventLoop = eventLoop;

@@ -41,7 +41,7 @@ public final class DataDirectory implements AutoCloseable {
 
     public DataDirectory(Path dataDirectory, long workerId) throws IOException {
         parent = Files.createDirectories(dataDirectory).toRealPath();
-        root = parent.resolve(NAME_PREFIX + Identifiers.formatId(workerId));
+        root = getWorkerRoot(workerId);
         LOCKED_DIRECTORIES.add(root);
         Files.createDirectory(
                 root,
@@ -51,6 +51,14 @@ public final class DataDirectory implements AutoCloseable {
         lockChannel = FileChannel.open(newLockFile, CREATE_NEW, WRITE);
         lockChannel.lock();
         Files.move(newLockFile, root.resolve(LOCK_FILE));
+    }
+
+    Path getRoot() {
+        return root;
+    }
+
+    Path getWorkerRoot(long workerId) {
+        return parent.resolve(NAME_PREFIX + Identifiers.formatId(workerId));
     }
 
     /** Returns an unused path {@code <prefix>-<number><suffix>}, without creating a file. */

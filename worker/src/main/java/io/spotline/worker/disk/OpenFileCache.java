@@ -1,13 +1,16 @@
 package io.spotline.worker.disk;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.spotline.execution.partition.PartitionFile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The descriptors and indexes of the most recently read partition files. Thread-safe. */
 final class OpenFileCache {
-    private static final int MAX_FILE_COUNT = 1024;
+    // The other descriptors are for sockets, spill files and job code.
+    private static final long MAX_FILE_COUNT = Math.min(1024, getDescriptorLimit() / 4);
     private static final long MAX_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final LinkedHashMap<Long, Entry> entriesByFileId = new LinkedHashMap<>(16, 0.75f, true);
@@ -17,6 +20,11 @@ final class OpenFileCache {
         long getIndexBytes() {
             return (long) index.getBucketCount() * Long.BYTES;
         }
+    }
+
+    private static long getDescriptorLimit() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                .getMaxFileDescriptorCount();
     }
 
     /** Returns an entry whose file the caller must release, or null. */
@@ -33,7 +41,8 @@ final class OpenFileCache {
      * the caller must release the entry's file.
      */
     Entry loadEntry(StoredPartition partition) throws IOException {
-        PartitionFile index = partition.readIndex();
+        PartitionFile index =
+                StoredPartition.readIndex(partition.getPath(), partition.getInfo().getDigest());
         Entry entry = new Entry(new OpenFile(partition.getPath(), partition.getFile()), index);
         entry.file().retain();
         synchronized (this) {

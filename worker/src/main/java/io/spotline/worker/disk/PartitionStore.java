@@ -1,5 +1,6 @@
 package io.spotline.worker.disk;
 
+import io.spotline.execution.partition.CorruptPartitionException;
 import io.spotline.execution.partition.PartitionFile;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.WorkerEvent;
@@ -7,7 +8,9 @@ import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class PartitionStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
+    // Readers wait for a file that cannot be read, so it is given up after 30 s of that.
+    private static final Duration UNREADABLE_RETRY_DELAY = Duration.ofMillis(500);
+    private static final int MAX_READ_ATTEMPT_COUNT = 60;
 
     private final WorkerLoop loop;
     private final EventSink events;
@@ -40,6 +46,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Map<PartitionId, Long> lastFileBytesByStage = new ConcurrentHashMap<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private final FileRecycler recycler;
+    private final InventoryJournal journal;
     private volatile long temporaryBytes;
 
     public PartitionStore(
@@ -48,6 +55,7 @@ public final class PartitionStore implements AutoCloseable {
         this.events = events;
         this.directory = directory;
         this.budgetBytes = budgetBytes;
+        journal = new InventoryJournal(directory.getRoot(), partitions.values());
         recycler =
                 new FileRecycler(
                         loop, directory, () -> budgetBytes - usedBytes.get() - temporaryBytes);
@@ -119,11 +127,12 @@ public final class PartitionStore implements AutoCloseable {
         if (usedBytes.get() + storedBytes > budgetBytes) {
             deleteFiles(List.of(partition));
             throw new IOException(
-                    "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d"
+                    "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)"
                             .formatted(storedBytes, usedBytes.get(), budgetBytes));
         }
         usedBytes.addAndGet(storedBytes);
         partitions.put(partition.getId(), partition);
+        journal.recordAddition(partition);
         lastFileBytesByStage.put(getStageId(partition.getId()), storedBytes);
     }
 
@@ -155,6 +164,7 @@ public final class PartitionStore implements AutoCloseable {
             }
         }
         if (!deleted.isEmpty()) {
+            journal.recordRemovals(deleted);
             deleteFiles(deleted);
         }
     }
@@ -237,30 +247,56 @@ public final class PartitionStore implements AutoCloseable {
     public void startVerification(PartitionId id, long digest) {
         StoredPartition partition = findPartition(id, digest);
         if (partition != null && verifyingFileIds.add(partition.getFileId())) {
-            loop.runBlocking(
-                    () -> {
-                        if (partition.getFile().tryRetain()) {
-                            verifyPartition(partition);
-                            partition.releasePartition();
-                        }
-                        loop.postAction(() -> verifyingFileIds.remove(partition.getFileId()));
-                    });
+            loop.runBlocking(() -> verifyUntilReadable(partition, 1));
         }
     }
 
+    private void verifyUntilReadable(StoredPartition partition, int attemptNumber) {
+        if (partition.getFile().tryRetain()) {
+            try {
+                verifyPartition(partition);
+            } catch (IOException e) {
+                // The cause may be the descriptor limit.
+                openFiles.removeAllEntries();
+                if (attemptNumber == 1) {
+                    LOG.warn("Cannot read partition {}: {}", partition.getId(), e.toString());
+                }
+                if (attemptNumber < MAX_READ_ATTEMPT_COUNT) {
+                    loop.scheduleAction(
+                            UNREADABLE_RETRY_DELAY,
+                            () ->
+                                    loop.runBlocking(
+                                            () ->
+                                                    verifyUntilReadable(
+                                                            partition, attemptNumber + 1)));
+                    return;
+                }
+                loop.postAction(() -> dropPartition(partition, "it stays unreadable: " + e));
+            } finally {
+                partition.releasePartition();
+            }
+        }
+        loop.postAction(() -> verifyingFileIds.remove(partition.getFileId()));
+    }
+
     /**
-     * Reads the whole file, to which the caller holds a reference. If it is bad or missing, drops
-     * it, reports that and returns false.
+     * Reads the whole file, to which the caller holds a reference. If its content is bad or it is
+     * missing, drops it, reports that and returns false.
+     *
+     * @throws IOException for any other error, such as a process limit; the partition stays
      */
-    public boolean verifyPartition(StoredPartition partition) {
+    public boolean verifyPartition(StoredPartition partition) throws IOException {
         try {
             StoredPartition.verifyFile(partition.getPath(), partition.getInfo().getDigest());
             return true;
-        } catch (ClosedByInterruptException _) {
-            return false;
-        } catch (IOException e) {
+        } catch (CorruptPartitionException | NoSuchFileException e) {
             loop.postAction(() -> dropPartition(partition, e.toString()));
             return false;
+        } catch (ClosedByInterruptException e) {
+            throw e;
+        } catch (IOException e) {
+            startVerification(partition.getId(), partition.getInfo().getDigest());
+            throw e;
         }
     }
 
@@ -281,7 +317,7 @@ public final class PartitionStore implements AutoCloseable {
 
     private void dropPartition(StoredPartition partition, String reason) {
         if (isInInventory(partition)) {
-            LOG.warn("Dropping corrupt partition {}: {}", partition.getId(), reason);
+            LOG.warn("Dropping partition {}: {}", partition.getId(), reason);
             partition.getFile().preventRecycling();
             deletePartitions(List.of(partition.getId()));
             events.reportEvent(
@@ -296,6 +332,7 @@ public final class PartitionStore implements AutoCloseable {
 
     @Override
     public void close() {
+        journal.closeJournal();
         openFiles.removeAllEntries();
     }
 }

@@ -62,9 +62,10 @@ public final class StoredPartition {
         return verified;
     }
 
-    PartitionFile readIndex() throws IOException {
-        PartitionFile index = readFile(getPath(), PartitionFile::readIndex);
-        checkDigest(getPath(), index.getDigest(), info.getDigest());
+    /** Verifies the index of {@code file}, its length and its digest, but not its blocks. */
+    static PartitionFile readIndex(Path file, long expectedDigest) throws IOException {
+        PartitionFile index = readFile(file, PartitionFile::readIndex);
+        checkDigest(file, index.getDigest(), expectedDigest);
         return index;
     }
 

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageKey;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,9 +62,14 @@ public final class CommandDispatcher {
     /** Adds the jobs, the running tasks and the inventory to {@code registration}. */
     public void describeState(
             Registration.Builder registration, List<CompletedStages> completedStages) {
-        registration.addAllJobIds(jobsById.keySet());
-        Inventories.addPartitions(
-                registration, context.partitions().listPartitions(), completedStages);
+        List<PartitionInfo> partitions = context.partitions().listPartitions();
+        // Adopted partitions belong to jobs that were started on the previous JVM only.
+        Stream.concat(
+                        jobsById.keySet().stream(),
+                        partitions.stream().map(info -> info.getKey().getJobId()))
+                .distinct()
+                .forEach(registration::addJobIds);
+        Inventories.addPartitions(registration, partitions, completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
     }
 
@@ -112,6 +119,7 @@ public final class CommandDispatcher {
     }
 
     private void endJob(long jobId) {
+        context.partitions().deleteJob(jobId);
         WorkerJob job = jobsById.remove(jobId);
         if (job == null) {
             return;
@@ -126,7 +134,6 @@ public final class CommandDispatcher {
         transfersById.values().stream()
                 .filter(transfer -> transfer.getJob() == job)
                 .forEach(PartitionTransfer::cancelTransfer);
-        context.partitions().deleteJob(jobId);
         if (jobsById.isEmpty()) {
             context.peers().clearPeerHealth();
         }
@@ -168,6 +175,7 @@ public final class CommandDispatcher {
                     new TaskAttempt(services, job, spec, () -> attemptsById.remove(attemptId));
             attemptsById.put(attemptId, attempt);
             attempt.startAttempt();
+            job.recordLoadSuspect(attempt.describeTask());
         }
     }
 

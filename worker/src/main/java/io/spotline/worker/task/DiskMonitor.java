@@ -1,12 +1,20 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.PartitionStore;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps spill files and unfinished files within the disk budget. It measures files instead of
@@ -23,18 +31,23 @@ final class DiskMonitor {
          */
         LongSupplier createSizeProbe();
 
+        WorkerJob getJob();
+
         boolean isFinished();
 
-        /** Stops and deletes the files, and reports {@code cause} as a transient failure. */
-        void abortWriting(IOException cause);
+        /** Stops and deletes the files, and reports {@code cause}. */
+        void abortWriting(TaskFailedException cause);
     }
+
+    private record Usage(FileWriter writer, long byteCount) {}
 
     private final WorkerLoop loop;
     private final PartitionStore partitions;
     private final Supplier<List<FileWriter>> writerSupplier;
+    private final Set<FileWriter> abortedWriters = new HashSet<>();
     private boolean isRunning;
 
-    /** {@code writerSupplier} lists the writers in the order in which to abort them. */
+    /** {@code writerSupplier} lists each job's writers in the order in which to abort them. */
     DiskMonitor(
             WorkerLoop loop, PartitionStore partitions, Supplier<List<FileWriter>> writerSupplier) {
         this.loop = loop;
@@ -52,6 +65,7 @@ final class DiskMonitor {
 
     private void measureWriters() {
         List<FileWriter> writers = writerSupplier.get();
+        abortedWriters.removeIf(FileWriter::isFinished);
         if (writers.isEmpty()) {
             isRunning = false;
             partitions.setTemporaryBytes(0);
@@ -67,26 +81,54 @@ final class DiskMonitor {
     }
 
     private void enforceBudget(List<FileWriter> writers, long[] sizes) {
-        long temporaryBytes = 0;
+        List<Usage> usages = new ArrayList<>();
         for (int index = 0; index < sizes.length; index++) {
             // The file of a writer that has finished since is deleted, or counts as a partition.
-            sizes[index] = writers.get(index).isFinished() ? 0 : sizes[index];
-            temporaryBytes += sizes[index];
-        }
-        partitions.setTemporaryBytes(temporaryBytes);
-        long freeBytes = partitions.getBudgetBytes() - partitions.getUsedBytes();
-        for (int index = 0; index < sizes.length && temporaryBytes > freeBytes; index++) {
-            if (sizes[index] > 0) {
-                writers.get(index)
-                        .abortWriting(
-                                new IOException(
-                                        "temporaryBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d"
-                                                .formatted(
-                                                        temporaryBytes,
-                                                        partitions.getUsedBytes(),
-                                                        partitions.getBudgetBytes())));
-                temporaryBytes -= sizes[index];
+            if (sizes[index] > 0 && !writers.get(index).isFinished()) {
+                usages.add(new Usage(writers.get(index), sizes[index]));
             }
         }
+        partitions.setTemporaryBytes(sumBytes(usages));
+        usages.removeIf(usage -> abortedWriters.contains(usage.writer()));
+        long freeBytes = Math.max(0, partitions.getBudgetBytes() - partitions.getUsedBytes());
+        while (sumBytes(usages) > freeBytes) {
+            usages.remove(abortOneWriter(usages, freeBytes));
+        }
+    }
+
+    /** Only the job with the most temporary bytes loses a writer. */
+    private Usage abortOneWriter(List<Usage> usages, long freeBytes) {
+        Map<WorkerJob, List<Usage>> usagesByJob =
+                usages.stream().collect(Collectors.groupingBy(usage -> usage.writer().getJob()));
+        List<Usage> jobUsages =
+                Collections.max(
+                        usagesByJob.values(), Comparator.comparingLong(DiskMonitor::sumBytes));
+        Usage aborted =
+                jobUsages.stream()
+                        .filter(usage -> usage.byteCount() > freeBytes)
+                        .findFirst()
+                        .orElse(jobUsages.getFirst());
+        // Beside other jobs, a task never reaches the limit by itself. Preemptions do not count, so
+        // one that fits on no worker would be repeated for as long as other jobs run.
+        long maxPreemptedBytes = jobUsages.size() > 1 ? freeBytes : freeBytes / 2;
+        FailureKind kind =
+                aborted.byteCount() > maxPreemptedBytes
+                        ? FailureKind.FAILURE_KIND_WORKER
+                        : FailureKind.FAILURE_KIND_PREEMPTED;
+        String message =
+                ("the attempt's temporaryBytes=%d, otherTemporaryBytes=%d and the partitions'"
+                                + " usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)")
+                        .formatted(
+                                aborted.byteCount(),
+                                sumBytes(usages) - aborted.byteCount(),
+                                partitions.getUsedBytes(),
+                                partitions.getBudgetBytes());
+        abortedWriters.add(aborted.writer());
+        aborted.writer().abortWriting(TaskFailures.createFailure(kind, message));
+        return aborted;
+    }
+
+    private static long sumBytes(List<Usage> usages) {
+        return usages.stream().mapToLong(Usage::byteCount).sum();
     }
 }

@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.partition.CorruptPartitionException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.PartitionInfo;
@@ -53,7 +54,8 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         downloadFile = partitions.allocateFile(id);
     }
 
-    WorkerJob getJob() {
+    @Override
+    public WorkerJob getJob() {
         return job;
     }
 
@@ -88,7 +90,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     }
 
     @Override
-    public void abortWriting(IOException cause) {
+    public void abortWriting(TaskFailedException cause) {
         LOG.info("{} of partition {} is aborted: {}", transfer.getKind(), id, cause.getMessage());
         cancelTransfer();
     }

@@ -4,13 +4,16 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final String CREDENTIALS_PACKAGE = "software.amazon.awssdk.auth.credentials.";
 
     private final WorkerLoop loop;
     private final EventSink events;
@@ -49,12 +53,32 @@ public final class StoreClient implements AutoCloseable {
 
     /** Runs {@code call}, and records an outage before it rethrows one. */
     <T> T callOnce(StoreCall<T> call) throws IOException {
+        // A thread that the S3 client starts must not inherit a job's class loader.
+        Thread thread = Thread.currentThread();
+        ClassLoader callerLoader = thread.getContextClassLoader();
+        thread.setContextClassLoader(StoreClient.class.getClassLoader());
         try {
             return call.callStore(store);
         } catch (StoreUnavailableException e) {
+            if (!isOutage(e)) {
+                throw new StoreAccessDeniedException(e.getUri(), e.getCause());
+            }
             loop.postAction(() -> beginOutage(e));
             throw e;
+        } finally {
+            thread.setContextClassLoader(callerLoader);
         }
+    }
+
+    /**
+     * A credentials endpoint that fails is this worker's fault and not the store's. The SDK has no
+     * exception class for that, so the stack trace identifies it.
+     */
+    private static boolean isOutage(Exception failure) {
+        return failure instanceof StoreUnavailableException
+                && Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .flatMap(cause -> Stream.of(cause.getStackTrace()))
+                        .noneMatch(frame -> frame.getClassName().startsWith(CREDENTIALS_PACKAGE));
     }
 
     /** Repeats {@code call} during an outage, until it ends or the thread is interrupted. */
@@ -103,7 +127,7 @@ public final class StoreClient implements AutoCloseable {
             store.findObject(uri);
             return true;
         } catch (IOException | IllegalArgumentException e) {
-            return !(e instanceof StoreUnavailableException);
+            return !isOutage(e);
         }
     }
 

@@ -63,11 +63,10 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private @Nullable LoadedJob loadedJob;
     private SlotPool.@Nullable Ticket ticket;
     private @Nullable AttemptEnvironment computeEnvironment;
-    private @Nullable IOException abortCause;
+    private @Nullable TaskFailedException abortCause;
     private int pendingFetchCount;
     private int prefetchThreadCount;
     private boolean areInputsFetched;
-    private boolean isSlotReplaced;
     private long computeMicros;
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
@@ -96,7 +95,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                         maxPrefetchBytes);
     }
 
-    WorkerJob getJob() {
+    @Override
+    public WorkerJob getJob() {
         return job;
     }
 
@@ -184,8 +184,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
             ticket =
                     services.slots()
                             .submitTask(
-                                    spec.getPriority(),
-                                    () -> loop.runGuarded(() -> computeInSlot(code, environment)));
+                                    spec, job.getThreads(), () -> computeInSlot(code, environment));
         }
     }
 
@@ -210,9 +209,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
         computeMicros = slotMicros;
         releaseInputs();
-        if (isSlotReplaced) {
-            services.slots().adjustThreadCount(-1);
-        }
         if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
@@ -297,10 +293,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     private void replaceSlotIfOccupied() {
-        if (phase == Phase.COMPUTING) {
+        if (ticket != null && services.slots().abandonTask(ticket)) {
             LOG.warn("Task {} ignores its cancellation", PartitionId.fromKey(spec.getKey()));
-            isSlotReplaced = true;
-            services.slots().adjustThreadCount(1);
+            services.leaks().scheduleCheck();
         }
     }
 
@@ -326,7 +321,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     @Override
-    public void abortWriting(IOException cause) {
+    public void abortWriting(TaskFailedException cause) {
         if (!cancellation.isCancelled()) {
             abortCause = cause;
             cancelAttempt();
@@ -336,7 +331,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private void failAsCancelled() {
         failAttempt(
                 abortCause != null
-                        ? TaskFailures.classifyException(abortCause)
+                        ? abortCause
                         : TaskFailures.createFailure(
                                 FailureKind.FAILURE_KIND_CANCELLED, "the attempt was cancelled"));
     }

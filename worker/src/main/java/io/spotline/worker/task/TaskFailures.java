@@ -4,12 +4,14 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.storage.ObjectChangedException;
-import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StorageException;
+import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 
 /** Classifies the failures that arise outside a job's code. */
 final class TaskFailures {
@@ -45,15 +47,20 @@ final class TaskFailures {
         return new TaskFailedException(kind, failure.build(), cause);
     }
 
+    private static boolean isAbsentFile(String uri) {
+        return !StorageUris.isS3Uri(uri) && !Files.exists(StorageUris.getPath(uri));
+    }
+
     /** Classifies a failure of the object store or of the local disk. */
     static TaskFailedException classifyException(IOException cause) {
         FailureKind kind =
                 switch (cause) {
-                    case ObjectChangedException _, ObjectNotFoundException _ ->
-                            FailureKind.FAILURE_KIND_FATAL;
-                    case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_WORKER;
-                    // A refusal, such as denied access, can be particular to this worker or
-                    // permanent. Only this kind gets a bounded number of retries.
+                    // Only a retry elsewhere shows whether this worker merely lacks a mount.
+                    case ObjectChangedException e when isAbsentFile(e.getUri()) ->
+                            FailureKind.FAILURE_KIND_TASK;
+                    case ObjectChangedException _ -> FailureKind.FAILURE_KIND_FATAL;
+                    case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_STORE;
+                    case StoreAccessDeniedException _ -> FailureKind.FAILURE_KIND_WORKER;
                     case StorageException _ -> FailureKind.FAILURE_KIND_TASK;
                     default -> FailureKind.FAILURE_KIND_WORKER;
                 };

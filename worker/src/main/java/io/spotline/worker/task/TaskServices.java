@@ -4,6 +4,7 @@ import io.spotline.execution.partition.Compression;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.process.CrashRecord;
 import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.PeerDownloader;
@@ -15,6 +16,8 @@ public record TaskServices(
         StoreClient store,
         JarCache jars,
         SlotPool slots,
+        LeakMonitor leaks,
+        CrashRecord crashRecord,
         CopyCpuMeter copyCpu,
         Compression compression) {
     WorkerLoop getLoop() {

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
@@ -12,6 +13,7 @@ import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.process.JobIdentity;
 import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.LocationTable;
 import java.nio.file.Path;
@@ -33,8 +35,10 @@ final class WorkerJob {
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
     private final Path jarFile;
+    private final JobThreads threads;
     private final SourceReadCounter sourceReads;
     private @Nullable LoadedJob loadedJob;
+    private @Nullable RunningTask loadSuspect;
     private boolean isLoading;
     private boolean isEnded;
     private int attemptCount;
@@ -45,10 +49,16 @@ final class WorkerJob {
         this.services = services;
         this.start = start;
         jarFile = services.fetchContext().directory().allocatePath("job", ".jar");
+        threads = new JobThreads(services.getLoop(), new JobIdentity(jarFile));
+        services.leaks().addRunningJob(start.getDefinition().getJobId());
         sourceReads =
                 new SourceReadCounter(
                         byteCount ->
                                 services.getLoop().postAction(() -> reportSourceRead(byteCount)));
+    }
+
+    JobThreads getThreads() {
+        return threads;
     }
 
     SourceReadCounter getSourceReads() {
@@ -87,16 +97,29 @@ final class WorkerJob {
         if (!isLoading) {
             isLoading = true;
             JobInstaller installer = new JobInstaller(services, start, jarFile);
-            services.getLoop()
-                    .runBlocking(
-                            () ->
-                                    loadCancellation.runInterruptibly(
-                                            () -> Outcome.captureOutcome(installer::installJob)),
-                            this::finishLoading);
+            threads.startAction(
+                    () -> {
+                        Outcome<LoadedJob> outcome =
+                                loadCancellation.runInterruptibly(
+                                        () -> Outcome.captureOutcome(installer::installJob));
+                        services.getLoop().postAction(() -> finishLoading(outcome));
+                    });
+        }
+    }
+
+    /** Makes one waiting attempt the suspect of a crash in the job's {@code define}. */
+    void recordLoadSuspect(RunningTask task) {
+        if (isLoading && loadSuspect == null) {
+            loadSuspect = task;
+            services.crashRecord().addAttempt(task, threads.getIdentity(), null);
         }
     }
 
     private void finishLoading(Outcome<LoadedJob> outcome) {
+        if (loadSuspect != null) {
+            services.crashRecord().removeAttempt(loadSuspect.getAttemptId());
+            loadSuspect = null;
+        }
         isLoading = false;
         if (outcome instanceof Outcome.Succeeded<LoadedJob>(LoadedJob job)) {
             loadedJob = job;
@@ -175,6 +198,8 @@ final class WorkerJob {
         sharedFetches.values().forEach(InputFetch::releaseFetch);
         sharedFetches.clear();
         loadCancellation.interruptThreads();
+        threads.releaseThreads();
+        services.leaks().addEndedJob(getDefinition().getJobId(), threads.getIdentity());
         closeIfUnused();
     }
 
@@ -184,6 +209,7 @@ final class WorkerJob {
         }
         LoadedJob job = loadedJob;
         loadedJob = null;
+        services.leaks().addClosedLoader(job.getClassLoader());
         services.getLoop()
                 .runBlocking(
                         () -> {

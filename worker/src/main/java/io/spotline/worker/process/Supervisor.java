@@ -1,0 +1,156 @@
+package io.spotline.worker.process;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.protocol.message.ProcessRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This JVM's interface to the process that supervises it, if there is one. Thread-safe. */
+public final class Supervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final int RESTART_EXIT_STATUS = 8;
+    private static final Duration SHUTDOWN_HOOK_TIMEOUT = Duration.ofSeconds(1);
+    // The rest of HotSpot's report describes the whole process, and includes its environment.
+    private static final String ERROR_REPORT_END = "\nRegisters:";
+    private static final int MAX_ERROR_REPORT_LENGTH = 16 << 10;
+
+    private final boolean isPresent;
+    private final CrashRecord crashRecord;
+    private final @Nullable Predecessor predecessor;
+
+    /** The JVM that ran before this one. */
+    public record Predecessor(ProcessRecord record, ProcessCrash crash) {}
+
+    private Supervisor(@Nullable RandomAccessFile recordFile, @Nullable Predecessor predecessor) {
+        isPresent = recordFile != null;
+        crashRecord = new CrashRecord(recordFile);
+        this.predecessor = predecessor;
+    }
+
+    /** Returns the interface for a worker that shares its JVM, which nothing restarts. */
+    public static Supervisor createAbsent() {
+        return new Supervisor(null, null);
+    }
+
+    /**
+     * Consumes the files that the launcher's system properties name, and kills the predecessor's
+     * child processes. Until the worker has started, the supervisor exits if this JVM does.
+     */
+    public static Supervisor attachToLauncher() throws IOException {
+        String recordPath = System.getProperty("spotline.crashRecord");
+        if (recordPath == null) {
+            return createAbsent();
+        }
+        // The path exists only while the supervisor does. That covers a kill of the supervisor
+        // before this process's parent-death signal was set.
+        ProcessRecord record;
+        try (InputStream input = Files.newInputStream(Path.of(recordPath))) {
+            record = ProcessRecord.parseDelimitedFrom(input);
+        } finally {
+            Files.write(Path.of(recordPath), new byte[0]);
+        }
+        return new Supervisor(
+                new RandomAccessFile(recordPath, "rw"),
+                record == null ? null : examinePredecessor(record));
+    }
+
+    private static Predecessor examinePredecessor(ProcessRecord record) throws IOException {
+        ChildProcesses.listProcesses().forEach(ProcessHandle::destroyForcibly);
+        Path reportFile = Path.of(System.getProperty("spotline.errorReport"));
+        String report = Files.readString(reportFile, ISO_8859_1).split(ERROR_REPORT_END, 2)[0];
+        Files.write(reportFile, new byte[0]);
+        ProcessCrash crash =
+                CrashAnalysis.describeCrash(
+                        record, Integer.getInteger("spotline.previousExitStatus"), report);
+        LOG.warn(
+                "Replacing worker {}, which ended with suspectCount={}: {}",
+                Identifiers.formatId(record.getWorkerId()),
+                crash.getSuspectsCount(),
+                crash.getCause());
+        if (!report.isEmpty()) {
+            LOG.warn(
+                    "Its error report:\n{}",
+                    report.substring(0, Math.min(report.length(), MAX_ERROR_REPORT_LENGTH)));
+        }
+        return new Predecessor(record, crash);
+    }
+
+    public boolean isPresent() {
+        return isPresent;
+    }
+
+    public CrashRecord getCrashRecord() {
+        return crashRecord;
+    }
+
+    public Optional<Predecessor> getPredecessor() {
+        return Optional.ofNullable(predecessor);
+    }
+
+    /** Returns the processes that jobs have started; none if the worker shares its JVM. Blocks. */
+    public List<ProcessHandle> listChildProcesses() {
+        return isPresent ? ChildProcesses.listProcesses() : List.of();
+    }
+
+    /** Halts this JVM and leaves its files to the next. Does nothing without a supervisor. */
+    public void restartJvm(String cause, boolean areAttemptsSuspect) {
+        if (isPresent) {
+            try {
+                crashRecord.recordRestart(cause, areAttemptsSuspect);
+            } finally {
+                Runtime.getRuntime().halt(RESTART_EXIT_STATUS);
+            }
+        }
+    }
+
+    /**
+     * Call this from a shutdown hook. If {@code System.exit} and not a signal started the shutdown,
+     * records the caller and returns true; the hook must then return.
+     */
+    public boolean recordExitCall() {
+        Map<Thread, StackTraceElement[]> stacks = Thread.getAllStackTraces();
+        if (findCaller(stacks, "java.lang.Terminator$1", "handle") != null) {
+            return false;
+        }
+        // The stacks of virtual threads are not among these.
+        crashRecord.recordExitCall(findCaller(stacks, "java.lang.Shutdown", "runHooks"));
+        Thread.ofPlatform()
+                .daemon()
+                .start(
+                        () -> {
+                            // A shutdown hook of job code may never return.
+                            LockSupport.parkNanos(SHUTDOWN_HOOK_TIMEOUT.toNanos());
+                            Runtime.getRuntime().halt(RESTART_EXIT_STATUS);
+                        });
+        return true;
+    }
+
+    private static @Nullable Thread findCaller(
+            Map<Thread, StackTraceElement[]> stacks, String className, String methodName) {
+        for (Map.Entry<Thread, StackTraceElement[]> stack : stacks.entrySet()) {
+            if (Arrays.stream(stack.getValue())
+                    .anyMatch(
+                            frame ->
+                                    frame.getClassName().equals(className)
+                                            && frame.getMethodName().equals(methodName))) {
+                return stack.getKey();
+            }
+        }
+        return null;
+    }
+}
