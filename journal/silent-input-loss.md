@@ -21,3 +21,22 @@ skipped directories, VCF genotypes were mixed by position, and `writeTsv` wrote 
 | Archives | `LineReader` and the CSV reader test signatures. | Testing in `openContent`: a job's own format may read zip or tar. |
 
 Comparing with one file does not find two later files that disagree on a contig which the first one lacks.
+
+## Cost
+
+Measured in MB per CPU-second on files of about 20 MB, on a 32-vCPU VM that other work kept busy. Readers: the range of nine
+trials of `benchmarks/formats/ReaderThroughput.java`, in three alternating runs. Writers: the best pass of each of three runs.
+
+| Path | 0.1.0 | With the checks |
+| --- | ---: | ---: |
+| Read FASTQ | 1,480–1,890 | 1,670–1,960 |
+| Read text | 1,510–2,710 | 2,090–2,650 |
+| Read TSV | 240–390 | 260–390 |
+| Read SAM | 830–1,300 | 860–1,030 |
+| Read BAM | 340–410 | 330–380 |
+| Read VCF | 270–370 | 220–280 |
+| Write TSV | 400–410 | 330–400 |
+| Write text | 1,180–1,250 | 1,200–1,260 |
+
+The first check for unpaired surrogates searched the encoded bytes for `?`, which is also a common base quality. It wrote
+TSV at 360–390 and text at 990–1,100. A loop over the string's characters replaced it.
