@@ -198,7 +198,7 @@ public final class CheckedJob implements Job {
                             (index, row) -> new Row(index, row.key() * 31 + index, 0, ""));
             wide = log.addProbe(indexed, probeName);
         }
-        TaskLog slowLog = new TaskLog(log.tag(), 1000);
+        TaskLog slowLog = new TaskLog(log.getTag(), 1000);
         mixKeys(mixKeys(mixKeys(wide, log, "mix1"), slowLog, "mix2"), slowLog, "mix3")
                 .writeText("final", Row::formatLine);
     }

@@ -11,7 +11,20 @@ import java.nio.file.StandardOpenOption;
 import promises.CheckedJob.Row;
 
 /** Appends the start and end of each task attempt to the file {@code $PROMISES_TASK_LOG}. */
-record TaskLog(String tag, long delayMillis) {
+final class TaskLog {
+    // Transient, because the clients set both after the job is planned, and neither affects a row.
+    private final transient String tag;
+    private final transient long delayMillis;
+
+    TaskLog(String tag, long delayMillis) {
+        this.tag = tag;
+        this.delayMillis = delayMillis;
+    }
+
+    String getTag() {
+        return tag;
+    }
+
     /** Returns {@code rows} unchanged, after an operator that logs and sleeps per partition. */
     Dataset<Row> addProbe(Dataset<Row> rows, String name) {
         String operatorName = "probe-" + name;
