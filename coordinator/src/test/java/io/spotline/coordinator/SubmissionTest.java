@@ -3,6 +3,8 @@ package io.spotline.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.spotline.execution.plan.PinnedInputs;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.StorageUris;
@@ -122,6 +124,12 @@ class SubmissionTest extends SingleMemberFixture {
                 "the input file count is 250100");
         assertError(
                 group.postJob(repeatSink(valid, source, 2400)), "limit_exceeded", "the plan size");
+        SubmitRequest.Builder pinning = valid.toBuilder();
+        pinning.getGraphBuilder()
+                .addPinnedInputsBuilder()
+                .addFilesBuilder()
+                .setContent(ByteString.copyFrom(new byte[PinnedInputs.MAX_BYTES + 1]));
+        assertError(group.postJob(pinning), "limit_exceeded", "pinned_inputs in bytes is 1048577");
         assertThat(group.listJobIds()).isEmpty();
     }
 

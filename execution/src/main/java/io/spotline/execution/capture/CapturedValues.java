@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.ValueDigester.Digest;
 import io.spotline.execution.capture.ValueShapes.Kind;
 import io.spotline.execution.capture.ValueShapes.Shape;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CapturedState;
 import io.spotline.protocol.message.OperatorCapture;
 import java.lang.reflect.Field;
@@ -22,12 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Digests what a job's functions capture at submission, and compares it on a worker. */
 public final class CapturedValues {
-    /**
-     * Increment this when a digest changes, which includes a change to the fields of a class in
-     * spotline-api or spotline-genomics. Jobs of another version run without the comparison.
-     */
-    private static final int VERSION = 1;
-
     // Objects are listed field by field within these limits, so that an error can name the field.
     private static final int MAX_EXPANSION_DEPTH = 4;
     private static final int MAX_EXPANDED_VALUE_COUNT = 64;
@@ -58,7 +53,8 @@ public final class CapturedValues {
     /** Initializes the classes whose static fields the functions read, and returns the digests. */
     public static CapturedState digestState(Class<?> jobClass, List<OperatorFunctions> operators) {
         CapturedValues captured = new CapturedValues(jobClass, _ -> true);
-        CapturedState.Builder state = CapturedState.newBuilder().setVersion(VERSION);
+        CapturedState.Builder state =
+                CapturedState.newBuilder().setReleaseName(Releases.CURRENT.getName());
         for (OperatorFunctions operator : operators) {
             Capture capture = captured.digestOperator(operator);
             OperatorCapture.Builder message =
@@ -74,13 +70,14 @@ public final class CapturedValues {
     }
 
     /**
-     * Compares the operators with those of a submission that has the same fingerprint.
+     * Compares the operators with those of a submission that has the same fingerprint, unless an
+     * earlier release submitted it.
      *
      * @throws IllegalArgumentException with the first operator and value that differ
      */
     public static void checkState(
             Class<?> jobClass, List<OperatorFunctions> operators, CapturedState expectedState) {
-        if (expectedState.getVersion() != VERSION) {
+        if (!expectedState.getReleaseName().equals(Releases.CURRENT.getName())) {
             return;
         }
         CapturedValues captured =
