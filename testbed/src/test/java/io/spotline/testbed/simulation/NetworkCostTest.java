@@ -7,8 +7,8 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.StageReport;
-import io.spotline.scheduler.ClusterScheduler;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
