@@ -23,9 +23,9 @@ SPOTLINE = REPOSITORY / "bin" / "spotline"
 LIBRARY_DIRECTORY = REPOSITORY / ".runtime" / "current" / "lib"
 EXAMPLES_JAR = LIBRARY_DIRECTORY / "spotline-examples.jar"
 
-NIGHT_SECONDS = 9000
-NIGHT_INPUT_BYTES = 30e12
-NIGHT_STORE_MEGABYTES_PER_SECOND = 2000
+FULL_SIZE_SECONDS = 9000
+FULL_SIZE_INPUT_BYTES = 30e12
+FULL_SIZE_STORE_MEGABYTES_PER_SECOND = 2000
 STORE_LATENCY_SECONDS = 0.1
 INPUT_CAP_FACTOR = 10
 
@@ -67,11 +67,11 @@ class Run:
 
 
 def scale_conditions(failure_free_seconds: float, input_bytes: int) -> Conditions:
-    """Return the time scale and store cap that map the run to a full-size night."""
-    time_scale = NIGHT_SECONDS / failure_free_seconds
-    input_share = input_bytes / NIGHT_INPUT_BYTES
+    """Return the time scale and store cap that map the run to a full-size job."""
+    time_scale = FULL_SIZE_SECONDS / failure_free_seconds
+    input_fraction = input_bytes / FULL_SIZE_INPUT_BYTES
     return Conditions(
-        time_scale, NIGHT_STORE_MEGABYTES_PER_SECOND * input_share * time_scale
+        time_scale, FULL_SIZE_STORE_MEGABYTES_PER_SECOND * input_fraction * time_scale
     )
 
 

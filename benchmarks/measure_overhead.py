@@ -61,14 +61,14 @@ class Experiment:
             self.benchmark, self.fleet, self.input_directory, conditions, case
         )
 
-    def run_night(self, profile: str, seed: int, *options: str) -> Run:
+    def run_trial(self, profile: str, seed: int, *options: str) -> Run:
         conditions = self.limits.add_trace(prepare_trace(self.benchmark, profile, seed))
         return run_spotline_nightly(
             self.benchmark, self.fleet, self.input_directory, conditions, *options
         )
 
     def predict_wall_seconds(self, run: Run, trace: Path, *options: str) -> float:
-        """Simulate the night of run, from the failure-free run's profile and run's copy cost."""
+        """Simulate the trial of run, from the failure-free run's profile and run's copy cost."""
         log_directory = run.details["report"].parent
         report_path = log_directory / "simulated-report.json"
         copy_costs = [
@@ -92,7 +92,7 @@ class Experiment:
         return float(json.loads(report_path.read_text())["wall_seconds"])
 
     def prepare_history(self, profile: str) -> Path:
-        """Return the statistics of earlier nights of the profile, run with other seeds."""
+        """Return the statistics of earlier runs of the profile, run with other seeds."""
         path = self.history_directory / f"{Path(profile).stem}.json"
         if not path.exists():
             first_seed = self.benchmark.options.seed + HISTORY_SEED_OFFSET
@@ -100,7 +100,7 @@ class Experiment:
                 first_seed, first_seed + self.benchmark.options.history_nights
             ):
                 history_options = [f"--history={path}"] if path.exists() else []
-                run = self.run_night(
+                run = self.run_trial(
                     profile, seed, f"--save-history={path}", *history_options
                 )
                 self.benchmark.record_run(
@@ -116,7 +116,7 @@ class Experiment:
         ):
             profile = "calm" if case.history == "calm" else case.trace
             options.append(f"--history={self.prepare_history(profile)}")
-        run = self.run_night(case.trace, seed, *options)
+        run = self.run_trial(case.trace, seed, *options)
         run.details["predicted_seconds"] = self.predict_wall_seconds(
             run, prepare_trace(self.benchmark, case.trace, seed), *options
         )
@@ -180,7 +180,7 @@ def main() -> int:
         nargs="+",
         choices=HISTORIES,
         default=["same"],
-        help="earlier nights: of the same profile, none, or calm ones",
+        help="earlier runs: of the same profile, none, or calm ones",
     )
     parser.add_argument(
         "--history-nights", type=parse_positive_count, default=1, help="per profile"

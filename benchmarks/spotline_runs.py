@@ -16,10 +16,15 @@ from store_log import analyze_store_log
 NIGHTLY_CLASS = "nightly.NightlyPipeline"
 
 
-def run_command(log_directory: Path, *arguments: object, check: bool = False) -> str:
+def run_command(
+    log_directory: Path,
+    *arguments: object,
+    check: bool = False,
+    launcher: Path = SPOTLINE,
+) -> str:
     """Return standard output. Standard error is appended to client.log."""
     with (log_directory / "client.log").open("a") as log:
-        command = [str(argument) for argument in (SPOTLINE, *arguments)]
+        command = [str(argument) for argument in (launcher, *arguments)]
         return subprocess.run(
             command, stdout=subprocess.PIPE, stderr=log, text=True, check=check
         ).stdout
@@ -68,6 +73,7 @@ class SpotlineCluster:
     data_directory: Path
     log_directory: Path
     timeout_seconds: float
+    launcher: Path
     job_count: int = 0
 
     def get_cluster_option(self) -> str:
@@ -76,18 +82,30 @@ class SpotlineCluster:
     def run_job(
         self, class_name: str, input_directory: Path, row_count: int = 0
     ) -> Run:
-        self.job_count += 1
         output_directory = self.data_directory / f"output-{self.job_count}"
-        report_path = self.log_directory / f"report-{self.job_count}.json"
-        arguments = [self.get_cluster_option(), "--wait", "--json", "--quiet"]
-        arguments += [f"--input={input_directory}", f"--output={output_directory}"]
-        arguments += [
+        run = self.submit_job(
+            class_name,
+            output_directory,
+            f"--input={input_directory}",
             f"--arg=rows={row_count}",
+        )
+        shutil.rmtree(output_directory, ignore_errors=True)
+        return run
+
+    def submit_job(self, class_name: str, output_directory: Path, *options: str) -> Run:
+        """Wait for the job, and keep its output. options are those of `spotline submit`."""
+        self.job_count += 1
+        report_path = self.log_directory / f"report-{self.job_count}.json"
+        arguments = [self.get_cluster_option(), "--wait", "--json", "--quiet", *options]
+        arguments += [
+            f"--output={output_directory}",
             f"--timeout={self.timeout_seconds:.0f}s",
         ]
         job = [EXAMPLES_JAR, f"io.spotline.examples.{class_name}"]
         report_path.write_text(
-            run_command(self.log_directory, "submit", *job, *arguments)
+            run_command(
+                self.log_directory, "submit", *job, *arguments, launcher=self.launcher
+            )
         )
         run = create_run(report_path, output_directory)
         if run.state == "timeout":
@@ -96,20 +114,20 @@ class SpotlineCluster:
                 "cancel",
                 self.get_cluster_option(),
                 run.details["job_id"],
+                launcher=self.launcher,
             )
-        shutil.rmtree(output_directory, ignore_errors=True)
         return run
 
 
 @contextmanager
 def start_spotline(
-    benchmark: Benchmark, fleet: Fleet, *options: str
+    benchmark: Benchmark, fleet: Fleet, *options: str, launcher: Path = SPOTLINE
 ) -> Iterator[SpotlineCluster]:
     """options are those of `spotline cluster up`."""
     log_directory = benchmark.create_log_directory("spotline")
     with benchmark.create_data_directory() as data_directory:
         cluster = SpotlineCluster(
-            data_directory, log_directory, benchmark.options.timeout_seconds
+            data_directory, log_directory, benchmark.options.timeout_seconds, launcher
         )
         option = cluster.get_cluster_option()
         try:
@@ -121,10 +139,11 @@ def start_spotline(
                 *format_fleet_options(fleet),
                 *options,
                 check=True,
+                launcher=launcher,
             )
             yield cluster
         finally:
-            run_command(log_directory, "cluster", "down", option)
+            run_command(log_directory, "cluster", "down", option, launcher=launcher)
             for log in (data_directory / "cluster" / "logs").glob("*"):
                 shutil.copy(log, log_directory)
 

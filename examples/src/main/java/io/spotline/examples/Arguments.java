@@ -11,4 +11,13 @@ public final class Arguments {
             throw new IllegalArgumentException(name + " must be an integer: " + value, exception);
         }
     }
+
+    public static int parsePositiveInt(String name, String value) {
+        long number = parseLong(name, value);
+        if (number < 1 || number > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException(
+                    "%s must be from 1 to %d: %s".formatted(name, Integer.MAX_VALUE, value));
+        }
+        return (int) number;
+    }
 }

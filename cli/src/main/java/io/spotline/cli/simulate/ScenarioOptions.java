@@ -94,6 +94,12 @@ final class ScenarioOptions {
     private double timeScale = 1;
 
     @Option(
+            names = "--time-limit",
+            paramLabel = "DURATION",
+            description = "Of simulated time. Default: 8h, divided by the time scale.")
+    private @Nullable Duration timeLimit;
+
+    @Option(
             names = "--detection-delay",
             paramLabel = "DURATION",
             description =
@@ -209,7 +215,9 @@ final class ScenarioOptions {
                 fleet,
                 store,
                 control,
-                Scenario.FULL_SIZE_TIME_LIMIT_SECONDS / timeScale);
+                timeLimit == null
+                        ? Scenario.FULL_SIZE_TIME_LIMIT_SECONDS / timeScale
+                        : toSeconds(timeLimit));
     }
 
     /** {@code name} is {@code none}, the name of a trace profile, or a file. */

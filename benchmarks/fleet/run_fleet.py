@@ -21,9 +21,13 @@ from typing import Any
 
 BUCKET = "spotline"
 INPUT_BUCKET = "input"
-PACKAGE = "io.spotline.examples.nightly"
+PACKAGE = "io.spotline.examples"
 INPUT_BYTES_PER_PAIR = 720
-NIGHT_SECONDS = 9000
+FULL_SIZE_SECONDS = 9000
+HASH_CHAIN_ROWS_PER_SLOT = 67_000
+HASH_CHAIN_ROUND_COUNT = 50_000
+HASH_CHAIN_TIME_SCALE = 13.1
+HASH_CHAIN_STORE_MB_PER_SLOT_SECOND = 0.12
 START_DELAY_SECONDS = 3
 JOIN_TIMEOUT_SECONDS = 120
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
@@ -40,14 +44,12 @@ def parse_options() -> argparse.Namespace:
         help="the position among the machines of this role",
     )
     add("--host", help="the address of this worker")
-    add(
-        "--stores",
-        required=True,
-        help="HOST,...: must stay the same while the input is in use",
-    )
+    add("--store", required=True, help="the address of the store machine")
     add("--coordinators", required=True, help="HOST,...")
     add("--workers", required=True, type=int, help="the number of worker machines")
     add("--installation", required=True, type=Path, help="has bin/spotline and lib/")
+    add("--cores", type=int, default=1, help="the task slots of each worker")
+    add("--examples-jar", type=Path, help="default: the installation's")
     add("--credentials", required=True, type=Path)
     add("--work-directory", required=True, type=Path, help="for disks and logs")
     add("--results-directory", required=True, type=Path)
@@ -58,28 +60,41 @@ def parse_options() -> argparse.Namespace:
         help="ports up to 5,000 above it are used",
     )
     add("--name", required=True, help="unique per run")
-    add("--pairs", required=True, type=int, help="selects the input")
+    add("--job", required=True, choices=["hash-chain", "nightly"])
+    add("--stages", type=int, default=45, help="of hash-chain")
+    add("--pairs", type=int, help="selects the input of nightly")
     add(
         "--generate",
         action="store_true",
-        help="generates the input instead of reading it",
+        help="generates the input of nightly instead of reading it",
     )
     add("--policy", default="adaptive")
     add("--trace", type=Path, help="default: no faults")
-    add("--time-scale", type=float, help="S; also sets the store's caps and latency")
+    add(
+        "--time-scale",
+        type=float,
+        help="S; also sets the store's caps and latency. Default for hash-chain: 13.1; 0 removes the caps",
+    )
     add(
         "--time-scale-from",
         metavar="NAME",
         help="sets S to 9,000 s divided by the wall time of that earlier run",
     )
-    add("--timeout", type=int, default=300, help="the job's time limit in seconds")
+    add("--timeout", type=int, default=1800, help="the job's time limit in seconds")
     add(
         "--chaos-option",
         action="append",
         default=[],
         help="an option of 'spotline chaos'",
     )
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.job == "nightly" and options.pairs is None:
+        parser.error("--job nightly requires --pairs")
+    if options.job == "hash-chain" and options.time_scale is None:
+        options.time_scale = HASH_CHAIN_TIME_SCALE
+    if options.examples_jar is None:
+        options.examples_jar = options.installation / "lib/spotline-examples.jar"
+    return options
 
 
 def read_counters() -> dict[str, float]:
@@ -120,10 +135,13 @@ class Machine:
         self.run_directory = options.work_directory / options.name / self.process_name
         self.run_directory.mkdir(parents=True, exist_ok=True)
         options.results_directory.mkdir(parents=True, exist_ok=True)
-        self.endpoints = [
-            f"http://{host}:{options.base_port + index}"
-            for index, host in enumerate(options.stores.split(","))
-        ]
+        self.endpoint = f"http://{options.store}:{options.base_port}"
+        self.slot_count: int = options.workers * options.cores
+        self.hash_chain_arguments = {
+            "rows": HASH_CHAIN_ROWS_PER_SLOT * self.slot_count,
+            "rounds": HASH_CHAIN_ROUND_COUNT,
+            "stages": options.stages,
+        }
         # Each run has its own ports, so that no process joins the group of the previous run.
         first_port = (
             options.base_port + 2000 + 15 * (zlib.crc32(options.name.encode()) % 200)
@@ -138,7 +156,7 @@ class Machine:
         ]
         token = (options.credentials / "api-token").read_bytes()
         os.environ.update(
-            SPOTLINE_S3_SHARDS=",".join(self.endpoints),
+            AWS_ENDPOINT_URL_S3=self.endpoint,
             AWS_ACCESS_KEY_ID="spotline",
             AWS_SECRET_ACCESS_KEY=hashlib.sha256(b"store" + token).hexdigest(),
             AWS_REGION="us-east-1",
@@ -146,19 +164,17 @@ class Machine:
         )
         if options.time_scale_from:
             wall_seconds = self.wait_for_time("wall", 0.5, 15, options.time_scale_from)
-            options.time_scale = NIGHT_SECONDS / wall_seconds
+            options.time_scale = FULL_SIZE_SECONDS / wall_seconds
 
-    def request_object(
-        self, endpoint: str, key: str, content: str | None = None
-    ) -> str | None:
-        """Reads an object of one shard, or writes `content` to it. Returns None on failure."""
-        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "10"]
+    def request_object(self, key: str, content: str | None = None) -> str | None:
+        """Reads an object, or writes `content` to it. Returns None on failure."""
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "60"]
         command += ["--config", "-", "--aws-sigv4", "aws:amz:us-east-1:s3"]
         command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         if content is not None:
             command += ["--request", "PUT", "--data-binary", content, "--retry", "5"]
         result = subprocess.run(
-            [*command, f"{endpoint}/{BUCKET}/{key}"],
+            [*command, f"{self.endpoint}/{BUCKET}/{key}"],
             input=f"user = spotline:{os.environ['AWS_SECRET_ACCESS_KEY']}",
             capture_output=True,
             text=True,
@@ -167,10 +183,9 @@ class Machine:
         return result.stdout if result.returncode == 0 else None
 
     def publish_time(self, event: str, seconds: float) -> None:
-        for endpoint in self.endpoints:
-            key = f"{self.options.name}/{event}"
-            if self.request_object(endpoint, key, str(seconds)) is None:
-                print(f"cannot write {key} to {endpoint}", file=sys.stderr)
+        key = f"{self.options.name}/{event}"
+        if self.request_object(key, str(seconds)) is None:
+            print(f"cannot write {key} to {self.endpoint}", file=sys.stderr)
 
     def wait_for_time(
         self,
@@ -179,11 +194,10 @@ class Machine:
         timeout_seconds: float,
         run_name: str = "",
     ) -> float:
-        endpoint = self.endpoints[self.options.index % len(self.endpoints)]
         key = f"{run_name or self.options.name}/{event}"
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
-            if content := self.request_object(endpoint, key):
+            if content := self.request_object(key):
                 return float(content)
             time.sleep(interval_seconds)
         raise TimeoutError(f"no {event} time within timeout_seconds={timeout_seconds}")
@@ -209,12 +223,15 @@ class Machine:
         )
 
     def compute_store_cap(self) -> float:
-        """Returns the MB/s of all shards for checkpoints and output, or 0 for no cap."""
+        """Returns the MB/s for checkpoints and output, or 0 for no cap."""
+        if self.options.job == "hash-chain":
+            time_factor = float(self.options.time_scale) / HASH_CHAIN_TIME_SCALE
+            return HASH_CHAIN_STORE_MB_PER_SLOT_SECOND * self.slot_count * time_factor
         data_scale = self.options.pairs * INPUT_BYTES_PER_PAIR / 30e12
         return float(2000 * data_scale * (self.options.time_scale or 0))
 
     def run_store(self) -> None:
-        """Replaces this machine's shard with one that has the run's caps, and leaves it running."""
+        """Replaces the store with one that has the run's caps, and leaves it running."""
         options = self.options
         data_directory = options.work_directory / self.process_name
         pid_file = data_directory.with_suffix(".pid")
@@ -224,11 +241,11 @@ class Machine:
                 os.kill(pid, signal.SIGKILL)
                 time.sleep(0.2)
         command = [self.launcher, "store", f"--data-directory={data_directory}"]
-        command += [f"--host={options.stores.split(',')[options.index]}"]
-        command += [f"--port={options.base_port + options.index}"]
+        command += [f"--host={options.store}"]
+        command += [f"--port={options.base_port}"]
         command += [f"--bucket={BUCKET}", f"--bucket={INPUT_BUCKET}"]
         if options.time_scale:
-            cap_mb_per_second = self.compute_store_cap() / len(self.endpoints)
+            cap_mb_per_second = self.compute_store_cap()
             command += [f"--bandwidth={cap_mb_per_second}"]
             command += [f"--bandwidth={INPUT_BUCKET}={10 * cap_mb_per_second}"]
             command += [f"--latency={0.1 / options.time_scale:.6f}"]
@@ -282,6 +299,7 @@ class Machine:
         self.run_chaos(
             [
                 f"--slots={options.index}",
+                f"--cores={options.cores}",
                 f"--worker-option=--host={options.host}",
                 f"--worker-option=--port={options.base_port + 1000 + options.index}",
             ]
@@ -311,35 +329,79 @@ class Machine:
                 )
             time.sleep(0.5)
 
-    def compute_output_digest(self, output_key: str) -> str | None:
-        """Returns a hash of the name, length and digest of every part file."""
-        for endpoint in self.endpoints:
-            if manifest := self.request_object(
-                endpoint, f"{output_key}/_manifest.json"
-            ):
-                files = [
-                    (f["path"], f["length"], f["xxh3"])
-                    for f in json.loads(manifest)["files"]
-                ]
-                return hashlib.sha256(json.dumps(sorted(files)).encode()).hexdigest()[
-                    :16
-                ]
-        return None
+    def list_output_files(self) -> list[dict[str, Any]]:
+        """Returns the manifest entry of every committed part file."""
+        manifest = self.request_object(f"{self.options.name}/output/_manifest.json")
+        return list(json.loads(manifest)["files"]) if manifest else []
+
+    def check_hash_chain_output(self, paths: list[str]) -> bool:
+        """Streams the part files, which pass the store's cap again, to CheckHashChain."""
+        java_home = os.environ.get("JAVA_HOME")
+        command = [f"{java_home}/bin/java" if java_home else "java", "-cp"]
+        command += [
+            f"{self.options.installation}/lib/spotline.jar:{self.options.examples_jar}"
+        ]
+        command += [
+            f"{PACKAGE}.scheduling.CheckHashChain",
+            *map(str, self.hash_chain_arguments.values()),
+        ]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as checker:
+            for path in paths:
+                content = self.request_object(f"{self.options.name}/output/{path}")
+                if content is None:
+                    raise OSError(f"cannot read path={path} of the output")
+                print(content, end="", file=checker.stdin)
+        return checker.returncode == 0
+
+    def create_job_arguments(self) -> list[str]:
+        options = self.options
+        input_uri = f"s3://{INPUT_BUCKET}/{options.pairs}"
+        output_option = f"--output=s3://{BUCKET}/{options.name}/output"
+        if options.job == "hash-chain":
+            return [
+                f"{PACKAGE}.scheduling.HashChain",
+                *(
+                    f"--arg={name}={value}"
+                    for name, value in self.hash_chain_arguments.items()
+                ),
+                output_option,
+            ]
+        if options.generate:
+            return [
+                f"{PACKAGE}.nightly.GenerateReadsJob",
+                f"--arg=pairs={options.pairs}",
+                f"--output={input_uri}",
+            ]
+        return [
+            f"{PACKAGE}.nightly.NightlyPipeline",
+            f"--input={input_uri}",
+            "--arg=layout=parts",
+            output_option,
+        ]
+
+    def summarize_completed_job(self, report: dict[str, Any]) -> dict[str, Any]:
+        """The ideal time is that of this run, so it is valid only without faults."""
+        files = self.list_output_files()
+        digests = sorted((file["path"], file["length"], file["xxh3"]) for file in files)
+        useful_seconds = report["compute_seconds"] - report["recomputed_seconds"]
+        summary = {
+            "ideal_seconds": useful_seconds / self.slot_count,
+            "wall_per_ideal": report["wall_seconds"] * self.slot_count / useful_seconds,
+            "output_digest": hashlib.sha256(json.dumps(digests).encode()).hexdigest()[
+                :16
+            ]
+            if files
+            else None,
+        }
+        if self.options.job == "hash-chain":
+            summary["is_output_correct"] = self.check_hash_chain_output(
+                [file["object"] for file in files]
+            )
+        return summary
 
     def run_client(self) -> None:
         options = self.options
-        input_uri = f"s3://{INPUT_BUCKET}/{options.pairs}"
-        output_key = f"{options.name}/output"
-        if options.generate:
-            job = [f"{PACKAGE}.GenerateReadsJob", f"--arg=pairs={options.pairs}"]
-            job += [f"--output={input_uri}"]
-        else:
-            job = [
-                f"{PACKAGE}.NightlyPipeline",
-                f"--input={input_uri}",
-                "--arg=layout=parts",
-            ]
-            job += [f"--output=s3://{BUCKET}/{output_key}"]
+        job = [str(options.examples_jar), *self.create_job_arguments()]
         job += [f"--policy={options.policy}", "--wait", f"--timeout={options.timeout}"]
         start_time = time.time()
         try:
@@ -348,10 +410,8 @@ class Machine:
             start_time = time.time() + START_DELAY_SECONDS
             self.publish_time("start", start_time)
             time.sleep(max(0, start_time - time.time()))
-            jar = options.installation / "lib/spotline-examples.jar"
-            report = self.call_cli("submit", str(jar), *job) or self.call_cli("report")
+            report = self.call_cli("submit", *job) or self.call_cli("report")
             job_log = self.call_cli("logs").get("entries", [])
-            output_digest = self.compute_output_digest(output_key)
             if report.get("state") == "completed":
                 self.publish_time("wall", report["wall_seconds"])
         except TimeoutError:
@@ -362,15 +422,19 @@ class Machine:
         summary = {
             name: value for name, value in report.items() if not isinstance(value, list)
         }
-        summary["output_digest"] = output_digest
         summary["time_scale"] = options.time_scale
-        summary["input_bytes"] = options.pairs * INPUT_BYTES_PER_PAIR
+        summary["input_bytes"] = (options.pairs or 0) * INPUT_BYTES_PER_PAIR
         summary["store_cap_mb_per_second"] = self.compute_store_cap()
         summary["join_seconds"] = join_seconds
         summary["trace_start_epoch_seconds"] = start_time
+        # The report is kept even if the output check raises an error.
         self.write_result(report | summary | {"log": job_log})
+        is_completed = report.get("state") == "completed"
+        if is_completed:
+            summary |= self.summarize_completed_job(report)
+            self.write_result(report | summary | {"log": job_log})
         print(json.dumps(summary))
-        sys.exit(report.get("state") != "completed")
+        sys.exit(not (is_completed and summary.get("is_output_correct", True)))
 
 
 def is_store_process(pid: int, data_directory: Path) -> bool:
