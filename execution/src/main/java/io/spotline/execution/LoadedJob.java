@@ -1,8 +1,11 @@
 package io.spotline.execution;
 
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
+import java.nio.file.Path;
+import java.util.List;
 
 /** A job whose graph has been built from its jar. Thread-safe. */
 public interface LoadedJob extends AutoCloseable {
@@ -17,6 +20,20 @@ public interface LoadedJob extends AutoCloseable {
      * @throws TaskFailedException for every failure, cancellation included
      */
     PartitionInfo runTask(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
+
+    /** Returns the number of positions of a task of a BY_ORDINAL stage. Writes no output. */
+    long countPositions(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
+
+    /**
+     * For a task of a BY_KEY stage, writes the entries of each of the consecutive {@code ranges} to
+     * a file of its own. {@code files} and the result have those of the first input first.
+     */
+    List<PartitionInfo> extractInputs(
+            TaskSpec task,
+            TaskEnvironment environment,
+            List<PositionRange> ranges,
+            List<Path> files)
+            throws TaskFailedException;
 
     /** Returns the loader of the job's classes. */
     ClassLoader getClassLoader();

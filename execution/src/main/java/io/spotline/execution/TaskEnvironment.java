@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the worker provides to one task attempt. */
 public interface TaskEnvironment {
@@ -48,6 +49,11 @@ public interface TaskEnvironment {
      */
     default Compression getCompression() {
         return Compression.NONE;
+    }
+
+    /** Returns null if the attempt always covers its whole task. */
+    default @Nullable RangeEnvironment getRangeEnvironment() {
+        return null;
     }
 
     /** Polled between batches of records. */

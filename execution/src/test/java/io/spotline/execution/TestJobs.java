@@ -35,7 +35,7 @@ public final class TestJobs {
             return partitions.stream().mapToLong(PartitionInfo::getSpilledBytes).sum();
         }
 
-        List<List<Long>> getDigestsAndSizes() {
+        public List<List<Long>> getDigestsAndSizes() {
             return partitions.stream()
                     .map(
                             info ->
@@ -62,11 +62,18 @@ public final class TestJobs {
                                         .forEach(output::emit));
     }
 
-    /** Asserts that every partition is the same at both budgets, and returns the tiny one's run. */
+    /**
+     * Asserts that every partition is the same at both budgets and with divided tasks, and returns
+     * the tiny one's run.
+     */
     public static Result runAtBothBudgets(Job job) throws Exception {
         Result expected = runJob(job, LARGE_BUDGET);
         Result actual = runJob(job, TINY_BUDGET);
         assertThat(actual.getDigestsAndSizes()).isEqualTo(expected.getDigestsAndSizes());
+        try (LoadedJob divided = new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
+            assertThat(runJob(divided, TINY_BUDGET).getDigestsAndSizes())
+                    .isEqualTo(expected.getDigestsAndSizes());
+        }
         return actual;
     }
 

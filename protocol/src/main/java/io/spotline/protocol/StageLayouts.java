@@ -162,7 +162,8 @@ public final class StageLayouts {
             InputRange.Builder range =
                     InputRange.newBuilder()
                             .setEndPartition(partitionCount)
-                            .setEndBucket(bucketCount);
+                            .setEndBucket(bucketCount)
+                            .setBucketCount(bucketCount);
             switch (stage.getInputs(index).getKind()) {
                 case INPUT_KIND_NARROW -> {
                     range.setFirstPartition(Math.clamp(narrowFirst, 0, partitionCount));

@@ -140,7 +140,7 @@ public final class Aggregation<K, T, P, R> {
                         : partial ->
                                 output.emit(
                                         requireRecord(finish.apply(input.decodeKey(), partial)));
-        while (input.nextKey()) {
+        while (input.nextKey(context.gate())) {
             try {
                 foldGroup(input, convert, fold, emitResult);
             } catch (Throwable cause) {

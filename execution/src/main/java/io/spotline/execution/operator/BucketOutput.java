@@ -20,6 +20,11 @@ abstract class BucketOutput<T> extends Operator<T> {
     }
 
     @Override
+    public void releaseMemory() {
+        buckets.releaseMemory();
+    }
+
+    @Override
     public void finishInput() {
         try {
             PartitionWriter writer = context.task().openPartitionWriter();

@@ -43,7 +43,7 @@ public record KeyDefinition<K, T>(
         return new KeyDefinition<>(recordType, keyType, getKey, getLongKey, isHashed, order);
     }
 
-    EntryLayout getLayout() {
+    public EntryLayout getLayout() {
         return new EntryLayout(getLongKey != null, isHashed, valueOrder != null);
     }
 

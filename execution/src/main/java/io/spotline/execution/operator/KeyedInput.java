@@ -6,8 +6,11 @@ import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.shuffle.GroupReader;
+import io.spotline.execution.task.PositionGate;
+import io.spotline.protocol.Positions;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates over the keys of a shuffle input, and over the decoded values of each. */
 final class KeyedInput<K, V> {
@@ -38,6 +41,20 @@ final class KeyedInput<K, V> {
         boolean hasKey = groups.nextGroup();
         cursor.rewindCursor();
         return hasKey;
+    }
+
+    /** Like {@link #nextKey}, within the range of {@code gate}. */
+    boolean nextKey(@Nullable PositionGate gate) {
+        while (nextKey()) {
+            if (gate == null
+                    || gate.admitPosition(Positions.computeKeyPosition(group.readPrefix()))) {
+                return true;
+            }
+            if (gate.isPassed()) {
+                break;
+            }
+        }
+        return false;
     }
 
     EntryGroup getGroup() {

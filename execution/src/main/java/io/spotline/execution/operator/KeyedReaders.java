@@ -23,7 +23,7 @@ public final class KeyedReaders {
             KeyDefinition<K, T> key, GroupFunction<K, T, R> function) {
         return (context, output) -> {
             KeyedInput<K, T> input = KeyedInput.openInput(context, 0, key);
-            while (input.nextKey()) {
+            while (input.nextKey(context.gate())) {
                 K groupKey = input.decodeKey();
                 try {
                     function.apply(groupKey, input.getValues(), output);
@@ -41,7 +41,7 @@ public final class KeyedReaders {
         return (context, output) -> {
             KeyedInput<K, T> left = KeyedInput.openInput(context, 0, leftKey);
             KeyedInput<K, U> right = KeyedInput.openInput(context, 1, rightKey);
-            KeyMerger keys = new KeyMerger(left, right);
+            KeyMerger keys = new KeyMerger(left, right, context.gate());
             while (keys.nextKey()) {
                 K groupKey = keys.isInLeft() ? left.decodeKey() : right.decodeKey();
                 try {

@@ -7,6 +7,9 @@ public abstract class Operator<T> implements Emitter<T> {
     /** Runs after the last record, and before the same call on the next operator. */
     public void finishInput() {}
 
+    /** Runs on the stage's output before the attempt leaves its slot to wait for more records. */
+    public void releaseMemory() {}
+
     static <R> R requireRecord(R record) {
         if (record == null) {
             throw new NullPointerException("A function produced null; records must not be null");

@@ -1,5 +1,6 @@
 package io.spotline.execution.operator;
 
+import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
 import java.util.function.Supplier;
@@ -9,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * One step of one task.
  *
  * @param sideInputIndex the stage input with the step's broadcast or summary data, if it has one
+ * @param gate null unless the step decides which items belong to the attempt
  */
-public record OperatorContext(TaskContext task, String name, int sideInputIndex) {
+public record OperatorContext(
+        TaskContext task, String name, int sideInputIndex, @Nullable PositionGate gate) {
     /** See {@link TaskContext#recordOperatorFailure}. */
     public TaskAbortException recordFailure(@Nullable Object record, Throwable cause) {
         return task.recordOperatorFailure(name, record, cause);

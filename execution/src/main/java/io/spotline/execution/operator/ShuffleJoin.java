@@ -31,7 +31,7 @@ final class ShuffleJoin<K, T, U, R> {
     void joinInputs(JoinDefinition<T, U, R> join) {
         BiFunction<? super T, ? super U, ? extends R> joinPair = join.joinPair();
         Function<? super T, ? extends R> mapUnmatched = join.mapUnmatched();
-        KeyMerger keys = new KeyMerger(left, right);
+        KeyMerger keys = new KeyMerger(left, right, context.gate());
         while (keys.nextKey()) {
             if (!keys.isInRight()) {
                 if (mapUnmatched != null) {

@@ -13,6 +13,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,16 @@ public final class StageReaders {
             Codec<T> codec,
             @Nullable EntryLayout layout,
             Operator<T> output) {
+        readSegments(task.openInput(inputIndex), codec, layout, output);
+    }
+
+    public static <T> void readSegments(
+            List<SegmentReader> segments,
+            Codec<T> codec,
+            @Nullable EntryLayout layout,
+            Operator<T> output) {
         byte[] block = new byte[0];
-        for (SegmentReader segment : task.openInput(inputIndex)) {
+        for (SegmentReader segment : segments) {
             while (segment.hasBlock()) {
                 int length = segment.getRawLength();
                 block = segment.readBlock(block);

@@ -51,6 +51,12 @@ public final class BlockReader {
         }
     }
 
+    /** Advances without verifying the block. */
+    public void skipBlock() throws CorruptPartitionException {
+        blockOffset += BlockFormat.HEADER_BYTES + getStoredLength();
+        readHeader();
+    }
+
     int getStoredLength() {
         return Bytes.getInt(header, BlockFormat.STORED_LENGTH_OFFSET);
     }

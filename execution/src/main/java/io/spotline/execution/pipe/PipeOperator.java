@@ -7,6 +7,7 @@ import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.sink.Utf8;
 import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,10 @@ public final class PipeOperator<T, R> extends Operator<T> {
     private final Operator<R> output;
     private @Nullable Batch batch;
     private long batchBytes;
+    private long batchCount;
+
+    /** Whether the current batch is in the attempt's range. */
+    private boolean isBatchAdmitted;
 
     public PipeOperator(
             OperatorContext context,
@@ -43,6 +48,14 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     @Override
     public void emit(T record) {
+        PositionGate gate = context.gate();
+        if (batchBytes == 0) {
+            context.task().checkCancellation();
+            isBatchAdmitted = gate == null || gate.admitPosition(batchCount++);
+        }
+        if (gate != null && gate.isPassed()) {
+            return;
+        }
         byte[] line;
         try {
             line =
@@ -53,13 +66,18 @@ public final class PipeOperator<T, R> extends Operator<T> {
             throw context.recordFailure(record, cause);
         }
         try {
-            if (batch == null) {
-                batch = startBatch();
+            if (isBatchAdmitted) {
+                if (batch == null) {
+                    batch = startBatch();
+                }
+                batch.process().writeLine(line);
             }
-            batch.process().writeLine(line);
             batchBytes += line.length + 1;
             if (batchBytes >= command.batchBytes()) {
-                finishBatch(batch);
+                batchBytes = 0;
+                if (batch != null) {
+                    finishBatch(batch);
+                }
             }
         } catch (Throwable cause) {
             throw recordFailure(cause);
@@ -68,6 +86,9 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     @Override
     public void finishInput() {
+        if (context.gate() != null) {
+            context.task().setPositionCount(batchCount);
+        }
         try {
             if (batch != null) {
                 finishBatch(batch);
@@ -101,7 +122,6 @@ public final class PipeOperator<T, R> extends Operator<T> {
         finishedBatch.process().finishProcess();
         finishedBatch.process().close();
         batch = null;
-        batchBytes = 0;
         String description = "output of command " + command.arguments().getFirst();
         SourceReader.readFile(finishedBatch.outputFile(), description, outputFormat, output);
         Files.delete(finishedBatch.outputFile());

@@ -60,19 +60,31 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public <R> Dataset<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
-        return addNarrow("map", resultType, NarrowOperators.<T, R>createMap(function))
+        return addNarrow(
+                        "map",
+                        Operation.State.NONE,
+                        resultType,
+                        NarrowOperators.<T, R>createMap(function))
                 .addFunctions(function);
     }
 
     @Override
     public Dataset<T> filter(Predicate<? super T> predicate) {
-        return addNarrow("filter", type, NarrowOperators.<T>createFilter(predicate))
+        return addNarrow(
+                        "filter",
+                        Operation.State.NONE,
+                        type,
+                        NarrowOperators.<T>createFilter(predicate))
                 .addFunctions(predicate);
     }
 
     @Override
     public <R> Dataset<R> flatMap(Class<R> resultType, FlatMapFunction<T, R> function) {
-        return addNarrow("flatMap", resultType, NarrowOperators.createFlatMap(function))
+        return addNarrow(
+                        "flatMap",
+                        Operation.State.NONE,
+                        resultType,
+                        NarrowOperators.createFlatMap(function))
                 .addFunctions(function);
     }
 
@@ -81,6 +93,7 @@ final class GraphDataset<T> implements Dataset<T> {
             Class<R> resultType, IntFunction<PartitionProcessor<T, R>> createProcessor) {
         return addNarrow(
                         "mapPartitions",
+                        Operation.State.PER_PARTITION,
                         resultType,
                         NarrowOperators.createMapPartitions(createProcessor))
                 .addFunctions(createProcessor);
@@ -138,7 +151,7 @@ final class GraphDataset<T> implements Dataset<T> {
         }
         return graph.addDataset(
                         "pipe",
-                        new Operation.Narrow(factory),
+                        new Operation.Narrow(factory, Operation.State.PER_BATCH),
                         format.getRecordType(),
                         parents,
                         command)
@@ -151,7 +164,12 @@ final class GraphDataset<T> implements Dataset<T> {
             throw new IllegalArgumentException("fraction=" + fraction + " is not between 0 and 1");
         }
         return addNarrow(
-                "sample", type, NarrowOperators.<T>createSample(fraction, seed), fraction, seed);
+                "sample",
+                Operation.State.PER_PARTITION,
+                type,
+                NarrowOperators.<T>createSample(fraction, seed),
+                fraction,
+                seed);
     }
 
     @Override
@@ -243,7 +261,7 @@ final class GraphDataset<T> implements Dataset<T> {
             OperatorFactory<T, R> factory) {
         return graph.addDataset(
                         kind,
-                        new Operation.Narrow(factory),
+                        new Operation.Narrow(factory, Operation.State.NONE),
                         resultType,
                         List.of(node, table.dataset.node),
                         table.shuffle.nodeIndex)
@@ -251,9 +269,13 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     private <R> GraphDataset<R> addNarrow(
-            String kind, Class<R> resultType, OperatorFactory<T, R> factory, Object... parameters) {
+            String kind,
+            Operation.State state,
+            Class<R> resultType,
+            OperatorFactory<T, R> factory,
+            Object... parameters) {
         return graph.addDataset(
-                kind, new Operation.Narrow(factory), resultType, List.of(node), parameters);
+                kind, new Operation.Narrow(factory, state), resultType, List.of(node), parameters);
     }
 
     private GraphDataset<T> addSort(KeyDefinition<?, T> key) {

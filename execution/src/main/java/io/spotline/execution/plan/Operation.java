@@ -12,8 +12,15 @@ import java.util.function.IntFunction;
 sealed interface Operation {
     record Read(Source source, StageReader<?> reader) implements Operation {}
 
+    /** What a narrow operator carries from one record to the next. */
+    enum State {
+        NONE,
+        PER_BATCH,
+        PER_PARTITION
+    }
+
     /** A second parent is the dataset that the operator loads as a broadcast table. */
-    record Narrow(OperatorFactory<?, ?> factory) implements Operation {}
+    record Narrow(OperatorFactory<?, ?> factory, State state) implements Operation {}
 
     /** A narrow operator that needs its parent's record counts, under the given summary id. */
     record Index(IntFunction<OperatorFactory<?, ?>> createFactory) implements Operation {}

@@ -5,14 +5,23 @@ import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.capture.CapturedValues;
+import io.spotline.execution.division.InputExtractor;
+import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.BroadcastCache;
+import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A job's stages with their code. User code runs with the job's context class loader. */
@@ -100,17 +109,85 @@ public final class PlannedJob implements LoadedJob {
     public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
         PlannedStage stage = stages.get(task.getKey().getStageIndex());
-        TaskContext context = new TaskContext(stage.stage(), task, environment, broadcastCache);
         OperatorDigests digests = digestsOperators ? new OperatorDigests(stage.stage()) : null;
+        PartitionInfo result =
+                runInContext(
+                                task,
+                                environment,
+                                context ->
+                                        stage.runTask(
+                                                context,
+                                                digests == null
+                                                        ? UnaryOperator.identity()
+                                                        : digests::interceptOutput))
+                        .endTask();
+        return digests == null ? result : digests.addDigests(result);
+    }
+
+    @Override
+    public long countPositions(TaskSpec task, TaskEnvironment environment)
+            throws TaskFailedException {
+        PlannedStage stage = stages.get(task.getKey().getStageIndex());
+        DivisionPlan division = Objects.requireNonNull(stage.division());
+        TaskContext context =
+                runInContext(
+                        task, environment, counting -> stage.countPositions(counting, division));
+        context.endTask();
+        return context.getPositionCount();
+    }
+
+    @Override
+    public List<PartitionInfo> extractInputs(
+            TaskSpec task,
+            TaskEnvironment environment,
+            List<PositionRange> ranges,
+            List<Path> files)
+            throws TaskFailedException {
+        List<EntryLayout> layouts =
+                Objects.requireNonNull(stages.get(task.getKey().getStageIndex()).division())
+                        .keyLayouts();
+        List<PartitionInfo> extracts = new ArrayList<>();
+        runInContext(
+                        task,
+                        environment,
+                        context -> {
+                            try {
+                                for (int index = 0; index < layouts.size(); index++) {
+                                    extracts.addAll(
+                                            InputExtractor.extractRanges(
+                                                    context,
+                                                    index,
+                                                    layouts.get(index),
+                                                    ranges,
+                                                    files.subList(
+                                                            index * ranges.size(),
+                                                            (index + 1) * ranges.size())));
+                                }
+                            } catch (IOException exception) {
+                                context.recordIoFailure(exception);
+                            } catch (TaskAbortException _) { // The context has recorded it.
+                            }
+                        })
+                .endTask();
+        return extracts;
+    }
+
+    /** Returns the context in which {@code action} has run, for the caller to end. */
+    private TaskContext runInContext(
+            TaskSpec task, TaskEnvironment environment, Consumer<TaskContext> action) {
+        TaskContext context =
+                new TaskContext(
+                        stages.get(task.getKey().getStageIndex()).stage(),
+                        task,
+                        environment,
+                        broadcastCache);
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            stage.runTask(
-                    context, digests == null ? UnaryOperator.identity() : digests::interceptOutput);
+            action.accept(context);
         } finally {
             replaceContextClassLoader(previousLoader);
         }
-        PartitionInfo result = context.endTask();
-        return digests == null ? result : digests.addDigests(result);
+        return context;
     }
 
     @Override

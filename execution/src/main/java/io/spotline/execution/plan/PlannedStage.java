@@ -1,63 +1,208 @@
 package io.spotline.execution.plan;
 
+import io.spotline.execution.RangeEnvironment;
+import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.division.OrdinalGate;
+import io.spotline.execution.division.PieceOutput;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.plan.DivisionPlan.Gate;
+import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** A stage with the code of its steps. The graph's types guarantee that adjacent steps match. */
+/**
+ * A stage with the code of its steps. The graph's types guarantee that adjacent steps match. Its
+ * methods record a failure in their {@code task} instead of throwing it.
+ */
 record PlannedStage(
         Stage stage,
         Step<StageReader<?>> reader,
         List<Step<OperatorFactory<?, ?>>> operators,
-        Step<OutputFactory<?>> output) {
+        Step<OutputFactory<?>> output,
+        @Nullable DivisionPlan division) {
 
     record Step<F>(String name, int sideInputIndex, F code) {
-        OperatorContext createContext(TaskContext task) {
-            return new OperatorContext(task, name, sideInputIndex);
+        OperatorContext createContext(TaskContext task, @Nullable PositionGate gate) {
+            return new OperatorContext(task, name, sideInputIndex, gate);
         }
     }
 
     /**
-     * Runs one task. A failure is recorded in {@code task} instead of being thrown.
+     * Runs one attempt.
      *
      * @param interceptOutput receives the consumer of each step's records, from the last operator's
      *     to the reader's, and returns the consumer to use
      */
-    @SuppressWarnings("unchecked")
     void runTask(TaskContext task, UnaryOperator<Operator<Object>> interceptOutput) {
+        RangeEnvironment range = task.getEnvironment().getRangeEnvironment();
+        Chain chain = new Chain(task, interceptOutput, range == null ? null : range.getGate());
+        chain.runSteps(
+                () -> {
+                    if (range == null || division == null) {
+                        chain.addOutput();
+                        chain.addOperators(0, operators.size());
+                        chain.readRecords();
+                    } else {
+                        runRange(chain, range, division);
+                    }
+                    chain.finishOperators(0);
+                });
+    }
+
+    @SuppressWarnings("unchecked")
+    private void runRange(Chain chain, RangeEnvironment range, DivisionPlan plan) {
+        TaskContext task = chain.task;
+        Class<Object> cutType = (Class<Object>) plan.cutType();
+        boolean isHead = task.getTask().getRange().getFirst() == 0;
+        if (isHead) {
+            chain.addOutput();
+            chain.addOperators(plan.cutIndex(), operators.size());
+        } else {
+            chain.addLink(output.name(), new PieceOutput<>(task, range, cutType));
+        }
+        int laterCount = chain.links.size();
+        chain.addOperators(0, plan.cutIndex());
+        chain.readRecords();
+        chain.finishOperators(laterCount);
+        long endPosition = range.getGate().closeRange();
+        if (endPosition < 0) {
+            throw task.recordIndivisibility("a split overtook the item that was running");
+        }
+        if (isHead && endPosition != Positions.END) {
+            task.checkFailure();
+            chain.links.getLast().operator.releaseMemory();
+            StageReaders.readSegments(
+                    task.openPieces(range),
+                    Codecs.getCodec(cutType),
+                    null,
+                    chain.links.getFirst().operator);
+        }
+    }
+
+    /** Runs the steps up to the gate, which leaves the number of its items in {@code task}. */
+    void countPositions(TaskContext task, DivisionPlan plan) {
+        Chain chain =
+                new Chain(
+                        task,
+                        UnaryOperator.identity(),
+                        new PositionGate(Positions.createRange(Positions.END, Positions.END)));
+        chain.runSteps(
+                () -> {
+                    chain.addLink(
+                            output.name(),
+                            new Operator<>() {
+                                @Override
+                                public void emit(Object record) {
+                                    throw new IllegalStateException("a record passed the gate");
+                                }
+                            });
+                    if (plan.gate() == Gate.RECORDS) {
+                        chain.addOrdinalGate();
+                    }
+                    chain.addOperators(0, plan.gateIndex() + (plan.gate() == Gate.BATCHES ? 1 : 0));
+                    chain.readRecords();
+                    chain.finishOperators(0);
+                });
+    }
+
+    private record Link(String name, Operator<Object> operator) {}
+
+    /** The operators of one attempt, which are created from the last to the first. */
+    private final class Chain {
+        final TaskContext task;
+        final UnaryOperator<Operator<Object>> interceptOutput;
+        final @Nullable PositionGate gate;
+        final Deque<Link> links = new ArrayDeque<>();
         String currentName = output.name();
-        try {
-            task.checkCancellation();
-            Deque<Operator<Object>> chain = new ArrayDeque<>();
-            chain.push((Operator<Object>) output.code().createOperator(output.createContext(task)));
-            for (Step<OperatorFactory<?, ?>> step : operators.reversed()) {
-                currentName = step.name();
-                OperatorFactory<Object, Object> factory =
-                        (OperatorFactory<Object, Object>) step.code();
-                chain.push(
-                        factory.createOperator(
-                                step.createContext(task), interceptOutput.apply(chain.getFirst())));
+
+        Chain(
+                TaskContext task,
+                UnaryOperator<Operator<Object>> interceptOutput,
+                @Nullable PositionGate gate) {
+            this.task = task;
+            this.interceptOutput = interceptOutput;
+            this.gate = gate;
+        }
+
+        void runSteps(Runnable steps) {
+            try {
+                task.checkCancellation();
+                steps.run();
+            } catch (Throwable cause) {
+                task.recordOperatorFailure(currentName, null, cause);
             }
+        }
+
+        void addLink(String name, Operator<Object> operator) {
+            links.push(new Link(name, operator));
+        }
+
+        @SuppressWarnings("unchecked")
+        void addOutput() {
+            addLink(
+                    output.name(),
+                    (Operator<Object>)
+                            output.code().createOperator(output.createContext(task, null)));
+        }
+
+        @SuppressWarnings("unchecked")
+        void addOperators(int firstIndex, int endIndex) {
+            for (int index = endIndex - 1; index >= firstIndex; index--) {
+                Step<OperatorFactory<?, ?>> step = operators.get(index);
+                currentName = step.name();
+                addLink(
+                        step.name(),
+                        ((OperatorFactory<Object, Object>) step.code())
+                                .createOperator(
+                                        step.createContext(task, findGate(Gate.BATCHES, index)),
+                                        interceptOutput.apply(links.getFirst().operator)));
+                if (findGate(Gate.RECORDS, index) != null) {
+                    addOrdinalGate();
+                }
+            }
+        }
+
+        void addOrdinalGate() {
+            if (gate != null) {
+                addLink(currentName, new OrdinalGate<>(task, gate, links.getFirst().operator));
+            }
+        }
+
+        private @Nullable PositionGate findGate(Gate kind, int operatorIndex) {
+            return division != null
+                            && division.gate() == kind
+                            && division.gateIndex() == operatorIndex
+                    ? gate
+                    : null;
+        }
+
+        @SuppressWarnings("unchecked")
+        void readRecords() {
             currentName = reader.name();
             ((StageReader<Object>) reader.code())
                     .readRecords(
-                            reader.createContext(task), interceptOutput.apply(chain.getFirst()));
-            for (Step<OperatorFactory<?, ?>> step : operators) {
-                currentName = step.name();
-                chain.pop().finishInput();
+                            reader.createContext(task, findGate(Gate.KEYS, 0)),
+                            interceptOutput.apply(links.getFirst().operator));
+        }
+
+        /** Ends the input of all operators but the last {@code remainingCount}. */
+        void finishOperators(int remainingCount) {
+            while (links.size() > remainingCount) {
+                Link link = links.pop();
+                currentName = link.name;
+                link.operator.finishInput();
             }
-            currentName = output.name();
-            chain.pop().finishInput();
-        } catch (Throwable cause) {
-            task.recordOperatorFailure(currentName, null, cause);
         }
     }
 }

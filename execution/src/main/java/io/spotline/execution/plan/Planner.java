@@ -208,6 +208,12 @@ final class Planner {
         StageBuilder stage = new StageBuilder(node, reader);
         node.parents.forEach(
                 parent -> stage.addInput(getPlan(parent).stageIndex, INPUT_KIND_SHUFFLE));
+        if (!(node.operation instanceof Operation.Values)) {
+            stage.setKeyLayouts(
+                    node.parents.stream()
+                            .map(parent -> ((Operation.Shuffle) parent.operation).key().getLayout())
+                            .toList());
+        }
         return stage;
     }
 

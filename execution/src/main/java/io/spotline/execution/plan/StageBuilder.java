@@ -3,6 +3,7 @@ package io.spotline.execution.plan;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
@@ -18,6 +19,9 @@ final class StageBuilder {
     final Stage.Builder stage = Stage.newBuilder();
     private final PlannedStage.Step<StageReader<?>> reader;
     private final List<PlannedStage.Step<OperatorFactory<?, ?>>> operators = new ArrayList<>();
+    private final List<Node> operatorNodes = new ArrayList<>();
+    private final Class<?> readerType;
+    private List<EntryLayout> keyLayouts = List.of();
     private String lastName;
     private @Nullable String lastUserName;
 
@@ -25,7 +29,13 @@ final class StageBuilder {
     StageBuilder(Node node, StageReader<?> reader) {
         this.reader = new PlannedStage.Step<>(node.name, 0, reader);
         this.lastName = node.name;
+        readerType = node.recordType;
         addName(node);
+    }
+
+    /** Declares that the reader treats each key of its hashed inputs by itself. */
+    void setKeyLayouts(List<EntryLayout> keyLayouts) {
+        this.keyLayouts = keyLayouts;
     }
 
     int getOperatorCount() {
@@ -43,6 +53,7 @@ final class StageBuilder {
 
     void addOperator(Node node, OperatorFactory<?, ?> factory, int sideInputIndex) {
         operators.add(new PlannedStage.Step<>(node.name, sideInputIndex, factory));
+        operatorNodes.add(node);
         addName(node);
     }
 
@@ -62,11 +73,16 @@ final class StageBuilder {
         if (!outputNode.name.equals(lastName)) {
             stage.addOperatorNames(outputNode.name);
         }
+        DivisionPlan division = DivisionPlan.planDivision(readerType, keyLayouts, operatorNodes);
+        if (division != null) {
+            stage.setDivision(division.getKind());
+        }
         return new PlannedStage(
                 stage.setName(name).setOutputKind(kind).build(),
                 reader,
                 List.copyOf(operators),
-                new PlannedStage.Step<>(outputNode.name, sideInputIndex, output));
+                new PlannedStage.Step<>(outputNode.name, sideInputIndex, output),
+                division);
     }
 
     private void addName(Node node) {

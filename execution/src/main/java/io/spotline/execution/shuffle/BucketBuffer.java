@@ -71,6 +71,7 @@ public final class BucketBuffer {
         this.firstPages = new Page[bucketCount];
         this.lastPages = new Page[bucketCount];
         Arrays.fill(lastPages, NO_PAGE);
+        context.registerResource(this::returnChunks);
     }
 
     /** Returns the bucket for the high bits of {@code hash}, in the signed order of prefixes. */
@@ -146,6 +147,20 @@ public final class BucketBuffer {
         return writer.finishFile(recordCount);
     }
 
+    /** Spills the pages, unless they take only a small part of the budget. */
+    public void releaseMemory() {
+        scatterStagedRecords();
+        if (allocatedBytes > budgetBytes / 4) {
+            spillPages();
+            returnChunks();
+        }
+    }
+
+    private void returnChunks() {
+        chunks.forEach(CHUNK_POOL::returnBuffer);
+        chunks.clear();
+    }
+
     private Page addPage(int bucketIndex, int recordLength) {
         if (allocatedBytes > budgetBytes) {
             spillPages();
@@ -173,7 +188,7 @@ public final class BucketBuffer {
             chunkPosition = 0;
         }
         if (chunkIndex == chunks.size()) {
-            chunks.add(CHUNK_POOL.borrowBuffer(context));
+            chunks.add(CHUNK_POOL.takeBuffer());
         }
         Page page = new Page(chunks.get(chunkIndex), chunkPosition, length);
         chunkPosition += length;

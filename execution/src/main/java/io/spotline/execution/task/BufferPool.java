@@ -20,11 +20,16 @@ public final class BufferPool<T> {
     /** Returns a buffer with arbitrary content, which returns to the pool when the task ends. */
     public T borrowBuffer(TaskContext context) {
         T buffer = takeBuffer();
-        context.registerResource(() -> idleBuffers.push(new SoftReference<>(buffer)));
+        context.registerResource(() -> returnBuffer(buffer));
         return buffer;
     }
 
-    private T takeBuffer() {
+    public void returnBuffer(T buffer) {
+        idleBuffers.push(new SoftReference<>(buffer));
+    }
+
+    /** Returns a buffer with arbitrary content, for the caller to return. */
+    public T takeBuffer() {
         for (SoftReference<T> idle; (idle = idleBuffers.poll()) != null; ) {
             T buffer = idle.get();
             if (buffer != null) {

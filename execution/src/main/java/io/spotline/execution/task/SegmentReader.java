@@ -15,7 +15,7 @@ public final class SegmentReader {
     private final int segmentIndex;
     private final BlockReader blocks;
 
-    /** Reads a part of a spill file. */
+    /** Reads a piece, or a part of a spill file. */
     public SegmentReader(TaskContext context, MemorySegment segment) {
         this(context, segment, SPILL_INPUT_INDEX, 0);
     }
@@ -45,6 +45,16 @@ public final class SegmentReader {
             throw recordCorruption(
                     new CorruptPartitionException(
                             "A block has the unexpected bucketIndex=" + blocks.getBucketIndex()));
+        }
+    }
+
+    public void skipBucketsBefore(int bucketIndex) {
+        try {
+            while (blocks.hasBlock() && blocks.getBucketIndex() < bucketIndex) {
+                blocks.skipBlock();
+            }
+        } catch (CorruptPartitionException exception) {
+            throw recordCorruption(exception);
         }
     }
 

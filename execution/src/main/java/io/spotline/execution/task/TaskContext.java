@@ -1,6 +1,7 @@
 package io.spotline.execution.task;
 
 import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.codec.UnsupportedDataException;
@@ -38,6 +39,7 @@ public final class TaskContext {
     private final PartitionInfo.Builder result;
     private final Deque<Closeable> resources = new ArrayDeque<>();
     private @Nullable String sourceUri;
+    private long positionCount;
     private @Nullable TaskAbortException firstFailure;
 
     public TaskContext(
@@ -110,6 +112,27 @@ public final class TaskContext {
         return readers;
     }
 
+    /** Waits for the pieces that follow the attempt's range, and returns one reader for each. */
+    public List<SegmentReader> openPieces(RangeEnvironment range) {
+        try {
+            return range.awaitPieces().stream()
+                    .map(piece -> new SegmentReader(this, piece))
+                    .toList();
+        } catch (IOException exception) {
+            checkCancellation();
+            throw recordIoFailure(exception);
+        }
+    }
+
+    /** Sets the number of items that reached the gate. */
+    public void setPositionCount(long positionCount) {
+        this.positionCount = positionCount;
+    }
+
+    public long getPositionCount() {
+        return positionCount;
+    }
+
     public Path createScratchFile() throws IOException {
         return Files.createTempFile(environment.getScratchDirectory(), "spill", null);
     }
@@ -133,6 +156,21 @@ public final class TaskContext {
             throw firstFailure.getFailure();
         }
         return result.build();
+    }
+
+    /** Throws the task's first failure, if any. */
+    public void checkFailure() {
+        checkCancellation();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
+    }
+
+    public TaskAbortException recordIndivisibility(String reason) {
+        return recordFailure(
+                FailureKind.FAILURE_KIND_INDIVISIBLE,
+                Failure.newBuilder().setMessage(reason),
+                null);
     }
 
     public void checkCancellation() {

@@ -73,7 +73,9 @@ public final class FleetSizer {
         JobRun job = jobsById.get(result.getPartition().getKey().getJobId());
         Partition partition =
                 job == null ? null : job.findPartition(result.getPartition().getKey());
-        if (partition != null && partition.stage.sourceBytes > 0) {
+        if (partition != null
+                && partition.stage.sourceBytes > 0
+                && !result.getPartition().hasPieceRange()) {
             double fraction =
                     Math.min(
                             1,

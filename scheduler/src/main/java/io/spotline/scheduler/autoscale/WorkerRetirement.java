@@ -77,7 +77,7 @@ public final class WorkerRetirement {
 
     /** The replicator makes no copies of a stage whose copy count is 0. */
     private static boolean canOutliveHolder(Partition partition) {
-        return partition.stage.copies.targetCount > 0 || partition.countSafeHolders() > 1;
+        return partition.getTargetCopyCount() > 0 || partition.countSafeHolders() > 1;
     }
 
     /** Cancels the attempts of {@code stages} that retiring workers have only just started. */

@@ -17,8 +17,10 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.autoscale.FleetSizer;
 import io.spotline.scheduler.autoscale.WorkerRetirement;
+import io.spotline.scheduler.dispatch.AttemptSplitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
+import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
@@ -31,8 +33,10 @@ import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.membership.WorkerEvents;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.policy.CopyPolicy;
+import io.spotline.scheduler.policy.PiecePolicy;
 import io.spotline.scheduler.policy.ProtectionPlanner;
 import io.spotline.scheduler.progress.DiskReclaimer;
+import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.InventoryQueue;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.progress.PartitionCatalog;
@@ -87,6 +91,9 @@ public final class ClusterScheduler implements Scheduler {
     private final DeterminismVerifier verifier;
     private final TaskDispatcher dispatcher;
     private final Speculator speculator;
+    private final Divisions divisions;
+    private final GapDispatcher gapDispatcher;
+    private final AttemptSplitter splitter;
     private final WorkerEvents workerEvents;
     private final WorkerLifecycle lifecycle;
     private final FleetSizer sizer;
@@ -130,6 +137,7 @@ public final class ClusterScheduler implements Scheduler {
         progress = new JobProgress(lineage, outbox);
         PartitionCatalog catalog =
                 new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
+        divisions = new Divisions(lineage, attempts, catalog, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
         planner =
@@ -139,13 +147,23 @@ public final class ClusterScheduler implements Scheduler {
         failures = new FailureHandler(fleet, progress, outbox);
         verifier = new DeterminismVerifier(fleet, progress, outbox);
         dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
-        speculator = new Speculator(fleet, attempts, failures, verifier, outbox);
+        gapDispatcher = new GapDispatcher(fleet, attempts, divisions, failures, outbox);
+        splitter =
+                new AttemptSplitter(
+                        fleet,
+                        divisions,
+                        copyCosts,
+                        new PiecePolicy(fleet, planner, copyCosts),
+                        failures,
+                        outbox);
+        speculator = new Speculator(fleet, attempts, failures, verifier, splitter, outbox);
 
         workerEvents =
                 new WorkerEvents(
                         jobsById,
                         attempts,
                         catalog,
+                        divisions,
                         replicator,
                         checkpoints,
                         failures,
@@ -236,8 +254,8 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void subscribeAdoptedAttempts(WorkerState worker) {
-        worker.attemptsById
-                .values()
+        worker.attemptsById.values().stream()
+                .filter(attempt -> !attempt.isPartial())
                 .forEach(attempt -> locations.subscribeToInputs(worker, attempt.task.stage));
     }
 
@@ -252,6 +270,11 @@ public final class ClusterScheduler implements Scheduler {
                 copyBatcher.recordCompletion();
                 sizer.applySuccess(event.getTaskSucceeded());
             }
+            case PROGRESS -> divisions.applyProgress(worker, event.getProgress());
+            case SPLIT -> workerEvents.applySplit(worker, event.getSplit());
+            case PIECE_STORED -> workerEvents.applyPiece(worker, event.getPieceStored());
+            case AWAITING_PIECES_ATTEMPT_ID ->
+                    workerEvents.applyWaitForPieces(worker, event.getAwaitingPiecesAttemptId());
             case SOURCE_READ -> sizer.applySourceRead(event.getSourceRead());
             case TASK_FAILED -> workerEvents.applyFailure(worker, event.getTaskFailed());
             case TRANSFER_FINISHED ->
@@ -371,6 +394,7 @@ public final class ClusterScheduler implements Scheduler {
         replicator.removeJob(job, fleet.getWorkers());
         checkpoints.removeJob(job);
         dispatcher.removeJob(job);
+        divisions.removeJob(job);
         verifier.removeJob(job);
         if (hasStarted) {
             estimator.recordJobEnd(job);
@@ -396,6 +420,7 @@ public final class ClusterScheduler implements Scheduler {
                 runHousekeeping(nowMicros);
             }
             if (hasFleetChanged) {
+                divisions.reviewDivisions();
                 proposeFleet();
             }
             runPass();
@@ -421,12 +446,14 @@ public final class ClusterScheduler implements Scheduler {
             }
         }
         planner.evaluateIfDue(activeJobs);
-        lineage.propagateChanges();
+        divisions.updateDivisions();
         activeJobs.forEach(reclaimer::deleteObsoleteStages);
-        lineage.propagateChanges();
+        divisions.updateDivisions();
         attempts.updateBlockedAttempts();
         locations.publishDeltas();
-        dispatcher.dispatchTasks(runningJobs);
+        boolean hasBacklog = gapDispatcher.leaseGaps(runningJobs);
+        hasBacklog |= dispatcher.dispatchTasks(runningJobs);
+        splitter.requestSplits(runningJobs, hasBacklog);
         speculator.launchDuplicates(runningJobs, planner.getUnannouncedRate());
         checkpoints.startTransfers(activeJobs);
         replicator.startCopies();

@@ -1,12 +1,16 @@
 package io.spotline.scheduler.dispatch;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFailures;
 import io.spotline.scheduler.state.WorkerStanding;
@@ -51,7 +55,9 @@ public final class FailureHandler {
         this.outbox = outbox;
     }
 
-    public void recordFailure(Task task, WorkerState worker, FailureKind kind, Failure failure) {
+    public void recordFailure(Attempt attempt, FailureKind kind, Failure failure) {
+        Task task = attempt.task;
+        WorkerState worker = attempt.worker;
         JobRun job = task.stage.job;
         outbox.logMessage(
                 job.id, describeTask(task) + " failed on " + worker + ": " + failure.getMessage());
@@ -72,17 +78,18 @@ public final class FailureHandler {
         }
         standing.failedStages.add(task.stage);
         switch (kind) {
-            case FAILURE_KIND_FATAL -> failJob(task, failure, failures.taskFaultCount + 1);
-            case FAILURE_KIND_TASK -> countTaskFault(task, failure);
+            case FAILURE_KIND_FATAL ->
+                    failJob(task, failure, failures.taskFaults.addRange(attempt.range));
+            case FAILURE_KIND_TASK -> countTaskFault(task, attempt.range, failure);
             case FAILURE_KIND_WORKER -> countWorkerFault(task, failure);
             default -> {}
         }
     }
 
-    private void countTaskFault(Task task, Failure failure) {
-        TaskFailures failures = getFailures(task);
-        if (++failures.taskFaultCount >= MAX_TASK_FAULT_COUNT) {
-            failJob(task, failure, failures.taskFaultCount);
+    private void countTaskFault(Task task, PositionRange range, Failure failure) {
+        int faultCount = getFailures(task).taskFaults.addRange(range);
+        if (faultCount >= MAX_TASK_FAULT_COUNT) {
+            failJob(task, failure, faultCount);
         }
     }
 
@@ -113,10 +120,12 @@ public final class FailureHandler {
     }
 
     /** Call for each started attempt of a lost worker. */
-    public void recordLoss(Task task) {
-        TaskFailures failures = getFailures(task);
-        if (++failures.lossCount > 1) {
-            failures.retryMicros = outbox.getNowMicros() + REPEATED_LOSS_DELAY_MICROS;
+    public void recordLoss(Attempt attempt) {
+        if (attempt.getSlotMicros(outbox.getNowMicros()) < REPEATED_LOSS_DELAY_MICROS
+                && getFailures(attempt.task).earlyLosses.addRange(attempt.range)
+                        >= MAX_TASK_FAULT_COUNT) {
+            getFailures(attempt.task).retryMicros =
+                    outbox.getNowMicros() + REPEATED_LOSS_DELAY_MICROS;
         }
     }
 
@@ -141,6 +150,7 @@ public final class FailureHandler {
                         : "partition " + task.index;
         countTaskFault(
                 task,
+                Positions.WHOLE_TASK,
                 Failure.newBuilder()
                         .setMessage(message + " during " + describeTask(task))
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))
@@ -148,16 +158,20 @@ public final class FailureHandler {
                         .build());
     }
 
-    public void recordSuccess(Task task, WorkerState worker) {
-        JobRun job = task.stage.job;
+    public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
+        JobRun job = stage.job;
         fleet.clearFailures(worker);
         WorkerStanding standing = job.standings.isEmpty() ? null : job.standings.get(worker);
         if (standing != null) {
             standing.failureCount = 0;
-            if (standing.failedStages.remove(task.stage) && standing.failedStages.isEmpty()) {
+            if (standing.failedStages.remove(stage) && standing.failedStages.isEmpty()) {
                 job.standings.remove(worker);
             }
         }
+    }
+
+    public void recordSuccess(Task task, WorkerState worker) {
+        recordWorkerSuccess(task.stage, worker);
         TaskFailures failures = task.failures;
         if (failures != null) {
             task.failures = null;

@@ -27,21 +27,11 @@ public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
-    /** For this long after its start, a worker runs code that is not yet compiled. */
-    private static final long WARM_UP_MICROS = 8_000_000;
-
-    /** Longer tasks hardly notice the warm-up. */
-    private static final long MAX_WARM_UP_TASK_MICROS = 2_000_000;
+    /** Longer than the interval between the progress reports of an attempt. */
+    private static final long MAX_SILENCE_MICROS = 8_000_000;
 
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
-
-    /** The states of a worker that joins during a job, from slowest to fastest. */
-    private enum WarmUpState {
-        LOADING,
-        COMPILING,
-        WARM
-    }
 
     private final Fleet fleet;
     private final Attempts attempts;
@@ -50,13 +40,16 @@ public final class Speculator {
 
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
+    private final AttemptSplitter splitter;
 
     public Speculator(
             Fleet fleet,
             Attempts attempts,
             FailureHandler failures,
             DeterminismVerifier verifier,
+            AttemptSplitter splitter,
             Outbox outbox) {
+        this.splitter = splitter;
         this.failures = failures;
         this.verifier = verifier;
         this.fleet = fleet;
@@ -75,7 +68,7 @@ public final class Speculator {
                         ? 0
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
-        List<Attempt> coldAttempts = new ArrayList<>();
+
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
             for (StageRun stage : job.runningStages) {
@@ -92,12 +85,13 @@ public final class Speculator {
                 }
                 boolean isHedged =
                         job.policy != PolicyKind.LINEAGE
+                                && !stage.isDivisible()
                                 && !stage.usesStore()
                                 && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
                                         > HEDGING_LOSS_COUNT;
                 for (Attempt attempt : stage.attempts) {
                     if (attempt.isBlocked
-                            || attempt.task.attempts.size() > 1
+                            || attempt.hasDuplicate()
                             || !attempt.task.partition.isRequired()) {
                         continue;
                     }
@@ -105,8 +99,7 @@ public final class Speculator {
                             || endsAfterRevocation(attempt, meanMicros)
                             || isStraggling(attempt, meanMicros)) {
                         urgentAttempts.add(attempt);
-                    } else if (getWarmUpState(attempt.worker, stage) != WarmUpState.WARM) {
-                        coldAttempts.add(attempt);
+
                     } else if (isHedged) {
                         hedgedAttempts.add(attempt);
                     }
@@ -114,23 +107,17 @@ public final class Speculator {
             }
         }
         nextScanMicros = nowMicros + intervalMicros;
-        urgentAttempts.forEach(attempt -> duplicateAttempt(attempt, false));
-        coldAttempts.forEach(attempt -> duplicateAttempt(attempt, true));
+        urgentAttempts.forEach(this::duplicateAttempt);
         // The latest attempts have the longest exposure ahead of them.
-        hedgedAttempts.reversed().forEach(attempt -> duplicateAttempt(attempt, false));
+        hedgedAttempts.reversed().forEach(this::duplicateAttempt);
     }
 
-    private void duplicateAttempt(Attempt attempt, boolean needsWarmerWorker) {
-        StageRun stage = attempt.task.stage;
+    private void duplicateAttempt(Attempt attempt) {
         WorkerState worker = findIdleWorker(attempt);
-        if (worker == null
-                || (needsWarmerWorker
-                        && getWarmUpState(worker, stage)
-                                        .compareTo(getWarmUpState(attempt.worker, stage))
-                                <= 0)) {
+        if (worker == null) {
             return;
         }
-        attempts.leaseTask(attempt.task, worker);
+        attempts.duplicateAttempt(attempt, worker);
         if (isQueued(attempt)) {
             attempts.cancelAttempt(attempt);
         }
@@ -140,23 +127,22 @@ public final class Speculator {
     private boolean isQueued(Attempt attempt) {
         return !attempt.hasStarted
                 && attempt.worker.load > attempt.worker.slotCount
-                && !attempt.task.stage.usesStore()
+                && (attempt.isPartial() || !attempt.task.stage.usesStore())
                 && !attempt.task.stage.localityDelay.isActive(outbox.getNowMicros());
     }
 
-    private WarmUpState getWarmUpState(WorkerState worker, StageRun stage) {
-        if (stage.results.getMeanTaskMicros() > MAX_WARM_UP_TASK_MICROS
-                || worker.startMicros <= stage.job.submittedMicros
-                || outbox.getNowMicros() >= worker.startMicros + WARM_UP_MICROS) {
-            return WarmUpState.WARM;
-        }
-        return worker.hasFinishedTask ? WarmUpState.COMPILING : WarmUpState.LOADING;
-    }
-
     private boolean endsAfterRevocation(Attempt attempt, double meanMicros) {
-        long startMicros = attempt.hasStarted ? attempt.progressMicros : outbox.getNowMicros();
+        long nowMicros = outbox.getNowMicros();
+        double endMicros =
+                attempt.forecast.isKnown() || attempt.isPartial()
+                        ? (double)
+                                (nowMicros
+                                        + SlotForecast.estimateRemainingMicros(attempt, nowMicros))
+                        : (attempt.hasStarted ? attempt.progressMicros : nowMicros)
+                                + 1.5 * meanMicros;
         return attempt.worker.isDraining
-                && startMicros + 1.5 * meanMicros > attempt.worker.revocationMicros;
+                && attempt.pieceIntervalMicros == 0
+                && endMicros > attempt.worker.revocationMicros;
     }
 
     private boolean isStraggling(Attempt attempt, double meanMicros) {
@@ -168,7 +154,18 @@ public final class Speculator {
                         ? stage.attempts.size() * 20 <= stage.results.count + 20
                         : stage.attempts.size() <= 4 * stage.results.count;
         double expectedMicros = Math.max(meanMicros, (double) attempt.task.partition.computeMicros);
-        long elapsedMicros = outbox.getNowMicros() - attempt.progressMicros;
+        long sinceMicros = attempt.progressMicros;
+        if (attempt.isPartial() || splitter.isWorthDividing(attempt)) {
+            // A split relieves a slow attempt, so only one without progress is duplicated.
+            sinceMicros = Math.max(sinceMicros, attempt.forecast.itemStartMicros);
+            if (attempt.forecast.isKnown()
+                    && outbox.getNowMicros()
+                            > Math.max(attempt.forecast.reportMicros, attempt.progressMicros)
+                                    + MAX_SILENCE_MICROS) {
+                return true;
+            }
+        }
+        long elapsedMicros = outbox.getNowMicros() - sinceMicros;
         if (stage.results.count == 0) {
             return stage.attempts.size() == 1 && elapsedMicros > FIRST_TASK_HANGING_MICROS;
         }
@@ -192,8 +189,7 @@ public final class Speculator {
             if (worker != attempt.worker
                     && failures.acceptsJob(worker, attempt.task.stage.job)
                     && failures.acceptsRetry(worker, attempt.task)
-                    && verifier.acceptsWorker(worker, attempt.task)
-                    && getWarmUpState(worker, attempt.task.stage) != WarmUpState.LOADING) {
+                    && verifier.acceptsWorker(worker, attempt.task)) {
                 return worker;
             }
         }

@@ -63,7 +63,9 @@ public final class TaskDispatcher {
         localTasksByStage.keySet().removeIf(stage -> stage.job == job);
     }
 
-    public void dispatchTasks(List<JobRun> jobs) {
+    /** Returns whether a task that could run has found no worker with room. */
+    public boolean dispatchTasks(List<JobRun> jobs) {
+        boolean hasBacklog = false;
         List<JobCursor> cursors = new ArrayList<>();
         jobs.forEach(job -> cursors.add(new JobCursor(job)));
         boolean isContended = cursors.stream().filter(cursor -> cursor.stage != null).count() > 1;
@@ -73,9 +75,11 @@ public final class TaskDispatcher {
                             cursors, Comparator.comparingInt(candidate -> candidate.job.load));
             if (!cursor.leaseNextTask(isContended)) {
                 cursors.remove(cursor);
+                hasBacklog |= cursor.stage != null && cursor.blockedStageCount < MAX_BLOCKED_STAGES;
             }
         }
         jobs.forEach(this::leaseBlockedRebuilds);
+        return hasBacklog;
     }
 
     /** Returns whether {@code worker} should outlive a task of {@code stage} that starts now. */
@@ -218,7 +222,7 @@ public final class TaskDispatcher {
         return null;
     }
 
-    private static int getCapacity(WorkerState worker, boolean allowsQueueing) {
+    static int getCapacity(WorkerState worker, boolean allowsQueueing) {
         return worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
     }
 

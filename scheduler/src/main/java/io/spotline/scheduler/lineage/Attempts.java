@@ -1,18 +1,23 @@
 package io.spotline.scheduler.lineage;
 
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.Edge;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.ImmutableLists;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Starts and ends attempts, and keeps the load of workers and jobs in step with them. */
@@ -42,8 +47,32 @@ public final class Attempts {
     }
 
     public void leaseTask(Task task, WorkerState worker) {
+        leaseRange(task, worker, Division.Gap.WHOLE_TASK);
+    }
+
+    /** Leases the range of {@code attempt} a second time. */
+    public void duplicateAttempt(Attempt attempt, WorkerState worker) {
+        boolean hasExtracts =
+                attempt.extracts.stream()
+                        .allMatch(
+                                piece ->
+                                        piece.isCurrent()
+                                                && !piece.holders.contains(attempt.worker));
+        attempt.wasDuplicated = true;
+        leaseRange(
+                                attempt.task,
+                                worker,
+                                new Division.Gap(
+                                        attempt.range,
+                                        attempt.forecast.estimatedMicros,
+                                        hasExtracts ? attempt.extracts : List.of()))
+                        .wasDuplicated =
+                true;
+    }
+
+    public Attempt leaseRange(Task task, WorkerState worker, Division.Gap gap) {
         StageRun stage = task.stage;
-        Attempt attempt = addAttempt(outbox.createId(), task, worker, false);
+        Attempt attempt = addAttempt(outbox.createId(), task, worker, gap, false);
         TaskSpec.Builder spec =
                 TaskSpec.newBuilder()
                         .setAttemptId(attempt.id)
@@ -59,26 +88,53 @@ public final class Attempts {
                 spec.setFirstObject(firstTask.getFirstObject());
             }
         }
-        locations.subscribeToInputs(worker, stage);
+        if (attempt.isPartial()) {
+            spec.setRange(gap.range())
+                    .setPieceIntervalMicros(attempt.pieceIntervalMicros)
+                    .setPositionCount(task.getPositionCount());
+            gap.extracts()
+                    .forEach(
+                            extract ->
+                                    spec.addExtracts(
+                                            LocationPublisher.describePieces(List.of(extract))));
+        }
+        if (attempt.needsInputs()) {
+            locations.subscribeToInputs(worker, stage);
+        }
         outbox.getMessage(worker).addTasks(spec);
+        return attempt;
     }
 
     /** Tracks the attempt {@code report} of {@code task}, which an earlier leader has leased. */
     public void adoptAttempt(Task task, WorkerState worker, RunningTask report) {
         Attempt attempt =
-                addAttempt(report.getAttemptId(), task, worker, report.getInputsFetched());
+                addAttempt(
+                        report.getAttemptId(),
+                        task,
+                        worker,
+                        report.hasRange()
+                                ? new Division.Gap(report.getRange(), 0, List.of())
+                                : Division.Gap.WHOLE_TASK,
+                        report.getInputsFetched());
         // Whether it has a slot is unknown; assuming so keeps it from being moved.
         attempt.hasStarted = report.getInputsFetched();
         attempt.progressMicros -= report.getSlotMicros();
+        if (report.getAwaitsPieces()) {
+            markAwaitingPieces(attempt);
+        }
     }
 
     private Attempt addAttempt(
-            long attemptId, Task task, WorkerState worker, boolean hasFetchedInputs) {
+            long attemptId,
+            Task task,
+            WorkerState worker,
+            Division.Gap gap,
+            boolean hasFetchedInputs) {
         StageRun stage = task.stage;
-        Attempt attempt = new Attempt(attemptId, task, worker, outbox.getNowMicros());
+        Attempt attempt = new Attempt(attemptId, task, worker, gap, outbox.getNowMicros());
         attempt.hasFetchedInputs = hasFetchedInputs;
         attempt.isBlocked = true;
-        setBlocked(attempt, !hasFetchedInputs && stage.inputEdges.blocksTask(task));
+        updateBlocking(attempt);
         worker.attemptsById.put(attemptId, attempt);
         task.attempts = ImmutableLists.addElement(task.attempts, attempt);
         stage.attempts.add(attempt);
@@ -103,6 +159,55 @@ public final class Attempts {
         attempt.progressMicros = outbox.getNowMicros();
     }
 
+    /** Returns false if the range of {@code attempt} ends at {@code endPosition} already. */
+    public boolean lowerEnd(Attempt attempt, long endPosition) {
+        boolean isLower = endPosition < attempt.range.getEnd();
+        if (isLower) {
+            attempt.range = Positions.createRange(attempt.range.getFirst(), endPosition);
+        }
+        return isLower;
+    }
+
+    /** Call when {@code attempt} has stored a piece that ends at {@code firstPosition}. */
+    public void raiseFirst(Attempt attempt, long firstPosition) {
+        attempt.range = Positions.createRange(firstPosition, attempt.range.getEnd());
+        attempt.progressMicros = outbox.getNowMicros();
+    }
+
+    public void markAwaitingPieces(Attempt head) {
+        head.earlierSlotMicros = head.getSlotMicros(outbox.getNowMicros());
+        head.progressMicros = outbox.getNowMicros();
+        head.isAwaitingPieces = true;
+        updateBlocking(head);
+    }
+
+    /**
+     * Sends {@code pieces} to {@code head}, unless it can read them with what it was told before.
+     */
+    public void updatePieces(Attempt head, List<Piece> pieces) {
+        boolean isCurrent = pieces.equals(head.sentPieces);
+        for (int index = 0; isCurrent && index < pieces.size(); index++) {
+            isCurrent = pieces.get(index).holders.contains(head.sentHolders.get(index));
+        }
+        if (isCurrent) {
+            return;
+        }
+        head.sentPieces = pieces;
+        head.sentHolders = pieces.stream().map(piece -> piece.holders.getFirst()).toList();
+        updateBlocking(head);
+        if (!pieces.isEmpty()) {
+            outbox.getMessage(head.worker)
+                    .addAttemptPieces(
+                            AttemptPieces.newBuilder()
+                                    .setAttemptId(head.id)
+                                    .setPieces(LocationPublisher.describePieces(pieces))
+                                    .setComputeMicros(
+                                            pieces.stream()
+                                                    .mapToLong(piece -> piece.computeMicros)
+                                                    .sum()));
+        }
+    }
+
     public void removeAttempt(Attempt attempt) {
         Task task = attempt.task;
         StageRun stage = task.stage;
@@ -119,10 +224,7 @@ public final class Attempts {
 
     /** Ends an attempt without a result, and counts its slot time as recomputed. */
     public void cancelAttempt(Attempt attempt) {
-        if (attempt.hasStarted) {
-            attempt.task.stage.job.addRecomputedMicros(
-                    outbox.getNowMicros() - attempt.progressMicros);
-        }
+        attempt.task.stage.job.addRecomputedMicros(attempt.getSlotMicros(outbox.getNowMicros()));
         if (attempt.worker.isRegistered) {
             outbox.getMessage(attempt.worker).addCancelledAttemptIds(attempt.id);
         }
@@ -158,12 +260,19 @@ public final class Attempts {
     public void updateBlockedAttempts() {
         for (StageRun stage : affectedStages) {
             for (Attempt attempt : stage.attempts) {
-                setBlocked(
-                        attempt,
-                        !attempt.hasFetchedInputs && stage.inputEdges.blocksTask(attempt.task));
+                updateBlocking(attempt);
             }
         }
         affectedStages.clear();
+    }
+
+    private void updateBlocking(Attempt attempt) {
+        setBlocked(
+                attempt,
+                attempt.isAwaitingPieces
+                        ? attempt.sentPieces.isEmpty()
+                        : attempt.needsInputs()
+                                && attempt.task.stage.inputEdges.blocksTask(attempt.task));
     }
 
     private void setBlocked(Attempt attempt, boolean isBlocked) {

@@ -6,7 +6,10 @@ import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which tasks must run. Three rules:
@@ -23,6 +26,7 @@ import java.util.List;
  */
 public final class Lineage {
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
+    private final SequencedSet<Task> changedDivisions = new LinkedHashSet<>();
 
     /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
     public void markChanged(Partition partition) {
@@ -53,7 +57,7 @@ public final class Lineage {
         boolean isAbsent = partition.isRequired() && !partition.isAvailable();
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
         boolean mustCompute = isAbsent && !partition.isRestorable();
-        boolean isRunnable = mustCompute && task.attempts.isEmpty();
+        boolean isRunnable = mustCompute && task.attempts.isEmpty() && task.division == null;
         stage.lineage.restorableIndexes.set(partition.index, mustRestore);
         stage.lineage.runnableRanks.set(task.rank, isRunnable);
         if (mustRestore) {
@@ -61,8 +65,21 @@ public final class Lineage {
         } else if (isRunnable) {
             stage.job.runnableStages.add(stage);
         }
-        stage.inputEdges.updateDemand(
-                task, mustCompute && !task.hasFetchedInputs(), changedPartitions);
+        if (task.division == null) {
+            updateDemand(task, mustCompute && !task.hasFetchedInputs());
+        } else {
+            changedDivisions.add(task);
+        }
+    }
+
+    /** The caller of {@link #takeChangedDivision} decides this for a divided task. */
+    public void updateDemand(Task task, boolean demandsInputs) {
+        task.stage.inputEdges.updateDemand(task, demandsInputs, changedPartitions);
+    }
+
+    /** Removes and returns a divided task whose partition or attempts have changed, if any. */
+    public @Nullable Task takeChangedDivision() {
+        return changedDivisions.isEmpty() ? null : changedDivisions.removeFirst();
     }
 
     /**

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.StageKey;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
@@ -143,6 +144,24 @@ public final class LocationPublisher {
             }
             update.addPrimaryHolders(addPeer(update, peerNumbers, partition.primaryHolder));
             update.addAlternateHolders(addPeer(update, peerNumbers, partition.alternateHolder));
+        }
+        return update.build();
+    }
+
+    /** Returns a table of {@code pieces}, which belong to one task and have holders. */
+    static LocationUpdate describePieces(List<Piece> pieces) {
+        LocationUpdate.Builder update =
+                LocationUpdate.newBuilder().setStage(createKey(pieces.getFirst().stage));
+        Map<WorkerState, Integer> peerNumbers = new HashMap<>();
+        for (Piece piece : pieces) {
+            update.addPieceIds(piece.id)
+                    .addDigests(piece.digest)
+                    .addPrimaryHolders(addPeer(update, peerNumbers, piece.holders.getFirst()))
+                    .addAlternateHolders(
+                            addPeer(
+                                    update,
+                                    peerNumbers,
+                                    piece.holders.size() > 1 ? piece.holders.get(1) : null));
         }
         return update.build();
     }

@@ -1,8 +1,11 @@
 package io.spotline.scheduler.membership;
 
+import io.spotline.protocol.message.AttemptSplit;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PieceStored;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskFailed;
@@ -15,8 +18,10 @@ import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.policy.ProtectionPlanner;
+import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
@@ -34,6 +39,7 @@ public final class WorkerEvents {
 
     private final Attempts attempts;
     private final PartitionCatalog catalog;
+    private final Divisions divisions;
     private final Replicator replicator;
     private final CheckpointTransfers checkpoints;
     private final FailureHandler failures;
@@ -46,6 +52,7 @@ public final class WorkerEvents {
             Map<Long, JobRun> jobsById,
             Attempts attempts,
             PartitionCatalog catalog,
+            Divisions divisions,
             Replicator replicator,
             CheckpointTransfers checkpoints,
             FailureHandler failures,
@@ -56,6 +63,7 @@ public final class WorkerEvents {
         this.jobsById = jobsById;
         this.attempts = attempts;
         this.catalog = catalog;
+        this.divisions = divisions;
         this.replicator = replicator;
         this.checkpoints = checkpoints;
         this.failures = failures;
@@ -79,6 +87,10 @@ public final class WorkerEvents {
                 outbox.getMessage(worker).addDeletedPartitions(info.getKey());
                 continue;
             }
+            if (info.getKey().getPieceId() != 0) {
+                divisions.acceptPiece(partition.task, info, worker);
+                continue;
+            }
             catalog.acceptPartition(partition, info, worker);
             if (info.getObjectId() != 0
                     && !partition.stage.isSink()
@@ -88,9 +100,16 @@ public final class WorkerEvents {
         }
         for (RunningTask task : registration.getTasksList()) {
             Partition partition = findPartition(task.getKey());
-            if (partition == null || partition.isAvailable() || partition.isRestorable()) {
+            // The extracts that an attempt may be fetching are not adopted.
+            if (partition == null
+                    || partition.isAvailable()
+                    || partition.isRestorable()
+                    || (task.hasRange() && !task.getInputsFetched())) {
                 outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
             } else {
+                if (task.hasRange()) {
+                    divisions.divideTask(partition.task);
+                }
                 attempts.adoptAttempt(partition.task, worker, task);
             }
         }
@@ -112,6 +131,31 @@ public final class WorkerEvents {
         }
     }
 
+    public void applySplit(WorkerState worker, AttemptSplit split) {
+        Partition partition = findPartition(split.getKey());
+        if (partition != null) {
+            divisions.applySplit(partition.task, worker, split);
+        }
+    }
+
+    public void applyWaitForPieces(WorkerState worker, long attemptId) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null) {
+            attempts.markAwaitingPieces(attempt);
+        }
+    }
+
+    public void applyPiece(WorkerState worker, PieceStored event) {
+        Attempt attempt = worker.attemptsById.get(event.getAttemptId());
+        if (attempt != null) {
+            attempts.raiseFirst(attempt, event.getPiece().getPieceRange().getEnd());
+        }
+        Partition partition = findPartition(event.getPiece().getKey());
+        if (partition != null) {
+            divisions.acceptPiece(partition.task, event.getPiece(), worker);
+        }
+    }
+
     public void applySuccess(WorkerState worker, TaskSucceeded result) {
         Partition partition = findPartition(result.getPartition().getKey());
         if (partition == null) {
@@ -119,8 +163,17 @@ public final class WorkerEvents {
         }
         StageRun stage = partition.stage;
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (result.getPartition().hasPieceRange()) {
+            if (attempt != null) {
+                attempts.removeAttempt(attempt);
+            }
+            failures.recordWorkerSuccess(stage, worker);
+            divisions.acceptPiece(partition.task, result.getPartition(), worker);
+            return;
+        }
         if (attempt != null) {
             attempts.removeAttempt(attempt);
+            divisions.consumePieces(attempt);
             if (partition.hasResult) {
                 stage.counters.recordRebuild();
                 stage.job.counters.setRebuiltPartitionCount(
@@ -129,7 +182,7 @@ public final class WorkerEvents {
             }
         }
         failures.recordSuccess(partition.task, worker);
-        worker.hasFinishedTask = true;
+
         stage.job.jarHolder = worker;
         if (stage.results.count == 0) {
             planner.requestEvaluation();
@@ -147,7 +200,19 @@ public final class WorkerEvents {
         JobRun job = attempt.task.stage.job;
         attempts.removeAttempt(attempt);
         job.addRecomputedMicros(result.getComputeMicros());
-        failures.recordFailure(attempt.task, worker, result.getKind(), result.getFailure());
+        if (result.getKind() == FailureKind.FAILURE_KIND_INDIVISIBLE) {
+            outbox.logMessage(
+                    job.id,
+                    "partition "
+                            + attempt.task.index
+                            + " of "
+                            + attempt.task.stage
+                            + " runs undivided: "
+                            + result.getFailure().getMessage());
+            divisions.forbidDivision(attempt.task);
+        } else {
+            failures.recordFailure(attempt, result.getKind(), result.getFailure());
+        }
     }
 
     public void applyTransfer(WorkerState worker, TransferFinished result) {
@@ -162,15 +227,19 @@ public final class WorkerEvents {
                 if (isSuccess) {
                     JobReport.Builder counters = partition.stage.job.counters;
                     counters.setCopiedBytes(
-                            counters.getCopiedBytes() + (double) partition.storedBytes);
-                    copyCosts.addCopy(partition.storedBytes, result.getCopyCpuMicros());
+                            counters.getCopiedBytes()
+                                    + (double) result.getPartition().getStoredBytes());
+                    copyCosts.addCopy(
+                            result.getPartition().getStoredBytes(), result.getCopyCpuMicros());
                 }
             }
             case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
             case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);
             case UNRECOGNIZED -> {}
         }
-        if (isSuccess
+        if (isSuccess && result.getPartition().getKey().getPieceId() != 0) {
+            divisions.acceptPiece(partition.task, result.getPartition(), worker);
+        } else if (isSuccess
                 && result.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
                 && !worker.isQuarantined) {
             catalog.acceptPartition(partition, result.getPartition(), worker);
@@ -179,6 +248,10 @@ public final class WorkerEvents {
 
     public void applyCorruption(WorkerState worker, PartitionKey key) {
         Partition partition = findPartition(key);
+        if (partition != null && key.getPieceId() != 0) {
+            Division division = partition.task.division;
+            partition = division == null ? null : division.findPiece(key.getPieceId());
+        }
         if (partition == null) {
             return;
         }

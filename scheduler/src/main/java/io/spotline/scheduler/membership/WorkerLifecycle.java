@@ -138,7 +138,7 @@ public final class WorkerLifecycle {
         jobsById.values().forEach(job -> job.standings.remove(worker));
         for (Attempt attempt : worker.attemptsById.values()) {
             if (attempt.hasStarted && !worker.isDraining) {
-                failures.recordLoss(attempt.task);
+                failures.recordLoss(attempt);
             }
         }
         detachWorker(worker);
@@ -221,7 +221,7 @@ public final class WorkerLifecycle {
                                     partition ->
                                             partition.countSafeHolders()
                                                     >= Math.clamp(
-                                                            partition.stage.copies.targetCount,
+                                                            partition.getTargetCopyCount(),
                                                             1,
                                                             maxCopyCount))) {
                 worker.isReleased = true;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds the policies with current estimates, whenever a job or the fleet has changed enough. */
 public final class ProtectionPlanner {
@@ -36,7 +37,7 @@ public final class ProtectionPlanner {
     private final CheckpointPolicy checkpointPolicy;
     private final Outbox outbox;
     private long nextEvaluationMicros;
-    private double unannouncedRate;
+    private @Nullable RevocationRates rates;
 
     public ProtectionPlanner(
             Fleet fleet,
@@ -60,7 +61,12 @@ public final class ProtectionPlanner {
     }
 
     public double getUnannouncedRate() {
-        return unannouncedRate;
+        return rates == null ? 0 : rates.unannouncedRate();
+    }
+
+    /** Returns null before the first evaluation. */
+    @Nullable RevocationRates getRates() {
+        return rates;
     }
 
     public void evaluateIfDue(List<JobRun> jobs) {
@@ -74,7 +80,7 @@ public final class ProtectionPlanner {
                 nowMicros + (long) Math.max(20_000, longestJobSeconds * 1e6 / EVALUATIONS_PER_JOB);
         estimator.observeFleet(nowMicros, longestJobSeconds);
         RevocationRates rates = estimator.estimateRates();
-        unannouncedRate = rates.unannouncedRate();
+        this.rates = rates;
         double diskBudgetBytes =
                 fleet.getWorkers().stream()
                                 .mapToDouble(worker -> (double) worker.diskBudgetBytes)

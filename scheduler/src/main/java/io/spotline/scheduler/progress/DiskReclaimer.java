@@ -4,6 +4,7 @@ import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
@@ -120,7 +121,10 @@ public final class DiskReclaimer {
 
     private static boolean isBacking(Partition partition) {
         StageRun stage = partition.stage;
-        return !stage.isFrontier() && partition.demandCount == 0 && !stage.hasActiveReader();
+        return !(partition instanceof Piece)
+                && !stage.isFrontier()
+                && partition.demandCount == 0
+                && !stage.hasActiveReader();
     }
 
     private void evictPartitions(

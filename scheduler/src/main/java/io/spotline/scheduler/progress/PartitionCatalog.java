@@ -10,6 +10,7 @@ import io.spotline.scheduler.lineage.LocationPublisher;
 import io.spotline.scheduler.state.ImmutableLists;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.transfer.Replicator;
@@ -43,6 +44,7 @@ public final class PartitionCatalog {
      */
     public void acceptPartition(Partition partition, PartitionInfo info, WorkerState worker) {
         StageRun stage = partition.stage;
+        partition.task.clearMeasurement();
         if (!partition.hasResult) {
             stage.results.recordResult(partition, info);
         } else if (partition.digest != info.getDigest()) {
@@ -78,12 +80,13 @@ public final class PartitionCatalog {
     }
 
     public void addHolder(Partition partition, WorkerState worker) {
-        if (!partition.holders.contains(worker)) {
-
-            partition.stage.copies.holderCount++;
+        if (partition instanceof Piece piece && !piece.isCurrent()) {
+            deleteCopy(piece, worker);
+        } else if (!partition.holders.contains(worker)) {
+            partition.stage.copies.holderCount += partition instanceof Piece ? 0 : 1;
             partition.holders = ImmutableLists.addElement(partition.holders, worker);
             worker.addPartition(partition);
-            if (!partition.stage.isRetained()) {
+            if (!partition.stage.isRetained() && !(partition instanceof Piece)) {
                 partition.stage.job.obsoleteStages.add(partition.stage);
             }
             announceHolders(partition, partition.holders.size() == 1);
@@ -93,7 +96,7 @@ public final class PartitionCatalog {
     public void removeHolder(Partition partition, WorkerState worker) {
         if (partition.holders.contains(worker)) {
 
-            partition.stage.copies.holderCount--;
+            partition.stage.copies.holderCount -= partition instanceof Piece ? 0 : 1;
             partition.holders = ImmutableLists.removeElement(partition.holders, worker);
             worker.removePartition(partition);
             announceHolders(partition, partition.holders.isEmpty());
@@ -106,11 +109,15 @@ public final class PartitionCatalog {
     }
 
     private void announceHolders(Partition partition, boolean hasAvailabilityChanged) {
-        if (hasAvailabilityChanged) {
-            lineage.markChanged(partition);
-            attempts.markAvailabilityChanged(partition.stage);
+        if (partition instanceof Piece) {
+            lineage.markChanged(partition.task.partition);
+        } else {
+            if (hasAvailabilityChanged) {
+                lineage.markChanged(partition);
+                attempts.markAvailabilityChanged(partition.stage);
+            }
+            locations.updateHolders(partition);
         }
-        locations.updateHolders(partition);
         replicator.markChanged(partition);
     }
 

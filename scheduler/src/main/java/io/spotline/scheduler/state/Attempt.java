@@ -1,5 +1,9 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.PositionRange;
+import java.util.List;
+
 /** One lease of a task to a worker. */
 public final class Attempt {
     public final long id;
@@ -12,13 +16,74 @@ public final class Attempt {
     public boolean hasFetchedInputs;
     public boolean hasStarted;
 
-    /** Whether the attempt waits for a lost partition. A blocked attempt does not count as load. */
+    /**
+     * Whether the attempt waits for a lost partition or for pieces. A blocked attempt does not
+     * count as load.
+     */
     public boolean isBlocked;
 
-    public Attempt(long id, Task task, WorkerState worker, long nowMicros) {
+    /** The positions that the attempt has yet to store. */
+    public PositionRange range;
+
+    /** What the attempt reads instead of the stage's shuffle inputs, if not empty. */
+    public final List<Piece> extracts;
+
+    /** The time between the attempt's pieces; 0 if it writes at most one. */
+    public final long pieceIntervalMicros;
+
+    public final AttemptForecast forecast;
+
+    /** Whether this head has finished its own range. */
+    public boolean isAwaitingPieces;
+
+    /** The pieces that this head has been told to read, and the holders that were named. */
+    public List<Piece> sentPieces = List.of();
+
+    public List<WorkerState> sentHolders = List.of();
+
+    /** The slot time before {@link #progressMicros} that no stored piece accounts for. */
+    public long earlierSlotMicros;
+
+    public boolean wasDuplicated;
+
+    public Attempt(long id, Task task, WorkerState worker, Division.Gap gap, long nowMicros) {
         this.id = id;
         this.task = task;
         this.worker = worker;
-        this.progressMicros = nowMicros;
+        progressMicros = nowMicros;
+        range = gap.range();
+        extracts = gap.extracts();
+        pieceIntervalMicros =
+                task.division == null || range.getFirst() == 0
+                        ? 0
+                        : task.division.getPieceIntervalMicros();
+        forecast = new AttemptForecast(gap.estimatedMicros());
+    }
+
+    /** Returns whether the attempt writes the task's partition, rather than pieces. */
+    public boolean isHead() {
+        return range.getFirst() == 0;
+    }
+
+    public boolean isPartial() {
+        return !isHead() || range.getEnd() != Positions.END;
+    }
+
+    /** Returns whether the attempt has yet to fetch partitions of earlier stages. */
+    public boolean needsInputs() {
+        return !hasFetchedInputs && task.needsInputs(extracts);
+    }
+
+    public boolean hasDuplicate() {
+        return wasDuplicated
+                && task.attempts.stream()
+                        .anyMatch(
+                                other ->
+                                        other != this
+                                                && other.range.getFirst() == range.getFirst());
+    }
+
+    public long getSlotMicros(long nowMicros) {
+        return earlierSlotMicros + (hasStarted && !isBlocked ? nowMicros - progressMicros : 0);
     }
 }

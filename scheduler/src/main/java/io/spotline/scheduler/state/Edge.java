@@ -19,6 +19,9 @@ public final class Edge {
     public final StageRun consumer;
     final boolean isNarrow;
 
+    /** Whether all tasks read the same data: a broadcast or a summary. */
+    final boolean isSideInput;
+
     /** The index in the consumer's {@code plan.getInputsList()}. */
     private final int inputIndex;
 
@@ -27,6 +30,7 @@ public final class Edge {
         this.consumer = consumer;
         this.inputIndex = inputIndex;
         isNarrow = kind == InputKind.INPUT_KIND_NARROW;
+        isSideInput = !isNarrow && kind != InputKind.INPUT_KIND_SHUFFLE;
         // Until its ranges are known, the consumer demands every partition.
         producer.lineage.wideDemandCount++;
     }

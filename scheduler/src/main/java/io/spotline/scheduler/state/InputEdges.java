@@ -20,6 +20,8 @@ public final class InputEdges {
     /** The number of tasks for which {@link Task#demandsInputs} holds. */
     private int demandingTaskCount;
 
+    private double meanTaskBytes;
+
     InputEdges(StageRun stage) {
         this.stage = stage;
     }
@@ -46,6 +48,12 @@ public final class InputEdges {
 
     void fixShapes() {
         shapes = createShapes();
+        meanTaskBytes =
+                edges.stream()
+                                .filter(edge -> !edge.isSideInput)
+                                .mapToDouble(edge -> (double) edge.producer.results.rawBytes)
+                                .sum()
+                        / stage.layout.getTaskCount();
     }
 
     /** Returns what {@code task} reads over each edge. */
@@ -75,6 +83,24 @@ public final class InputEdges {
         return narrowEdges.stream()
                 .mapToDouble(edge -> edge.producer.results.estimateStoredBytes())
                 .sum();
+    }
+
+    boolean hasSideInput() {
+        for (Edge edge : wideEdges) {
+            if (edge.isSideInput) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the bytes that {@code task} reads from its source, or the mean task from its inputs.
+     */
+    public double estimateTaskBytes(Task task) {
+        return stage.plan.hasSource()
+                ? (double) stage.plan.getSource().getTasks(task.index).getEstimatedBytes()
+                : meanTaskBytes;
     }
 
     /** Returns whether a wide edge lacks a partition. */

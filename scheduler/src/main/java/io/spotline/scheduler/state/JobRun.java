@@ -78,6 +78,9 @@ public final class JobRun {
     /** The highest compute time that this or an earlier leader has reported. */
     private double reportedComputeSeconds;
 
+    /** The slot time of the stored pieces of unfinished tasks. */
+    private long pieceMicros;
+
     public int maxDepth;
     public int savedCheckpointCount;
     public long savedCheckpointBytes;
@@ -157,6 +160,10 @@ public final class JobRun {
         }
     }
 
+    public void addPieceMicros(long micros) {
+        pieceMicros += micros;
+    }
+
     public void addRecomputedMicros(long micros) {
         counters.setRecomputedSeconds(counters.getRecomputedSeconds() + micros / 1e6);
     }
@@ -180,10 +187,10 @@ public final class JobRun {
     }
 
     private double sumKnownComputeSeconds(long nowMicros) {
-        long micros = usefulMicros;
+        long micros = usefulMicros + pieceMicros;
         for (StageRun stage : runningStages) {
             for (Attempt attempt : stage.attempts) {
-                micros += attempt.hasStarted ? nowMicros - attempt.progressMicros : 0;
+                micros += attempt.getSlotMicros(nowMicros);
             }
         }
         return micros / 1e6 + counters.getRecomputedSeconds();

@@ -1,12 +1,13 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The stored output of one {@link Task}, and where it is. */
-public final class Partition {
+public sealed class Partition permits Piece {
     public final StageRun stage;
     public final int index;
 
@@ -45,6 +46,22 @@ public final class Partition {
         task = new Task(this);
     }
 
+    /** Creates a piece of {@code task}. */
+    Partition(Task task, PartitionInfo info) {
+        this.task = task;
+        stage = task.stage;
+        index = task.index;
+        hasResult = true;
+        digest = info.getDigest();
+        storedBytes = info.getStoredBytes();
+        computeMicros = info.getComputeMicros();
+    }
+
+    /** Returns the number of workers without a notice that should hold this file. */
+    public int getTargetCopyCount() {
+        return stage.copies.targetCount;
+    }
+
     public PartitionKey createKey() {
         return PartitionKey.newBuilder()
                 .setJobId(stage.job.id)
@@ -59,6 +76,10 @@ public final class Partition {
 
     public boolean isRequired() {
         return !hasResult || demandCount > 0 || stage.lineage.wideDemandCount > 0;
+    }
+
+    public boolean mustBeComputed() {
+        return isRequired() && !isAvailable() && !isRestorable();
     }
 
     public boolean isRestorable() {

@@ -19,6 +19,9 @@ public final class StageResults {
     public long maxTaskMicros;
     public long spilledBytes;
 
+    /** The recent mean of the task times that running attempts predict; 0 without a report. */
+    public double forecastTaskMicros;
+
     StageResults(StageRun stage) {
         this.stage = stage;
     }
@@ -79,5 +82,10 @@ public final class StageResults {
         for (HeavyBucket bucket : buckets) {
             heavyBytesByBucket.merge(bucket.getBucketIndex(), bucket.getRawBytes(), Long::sum);
         }
+    }
+
+    void recordForecast(long taskMicros) {
+        forecastTaskMicros +=
+                ((double) taskMicros - forecastTaskMicros) * (forecastTaskMicros == 0 ? 1 : 0.1);
     }
 }

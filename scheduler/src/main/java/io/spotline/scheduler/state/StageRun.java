@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.SourceTask;
@@ -109,6 +110,18 @@ public final class StageRun {
     /** Returns whether the stage's tasks read or write the object store. */
     public boolean usesStore() {
         return isSink() || !plan.getSource().getGlob().isEmpty();
+    }
+
+    /** Returns whether several attempts may share one of the stage's tasks. */
+    public boolean isDivisible() {
+        return plan.getDivision() != DivisionKind.DIVISION_KIND_NONE
+                && !job.submission.getDefinition().getVerifyDeterminism();
+    }
+
+    /** Returns whether an attempt with extracts needs no other input. */
+    public boolean readsOnlyExtracts() {
+        return plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
+                && !inputEdges.hasSideInput();
     }
 
     public boolean isCompleted() {

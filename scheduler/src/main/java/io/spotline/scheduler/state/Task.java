@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.AttemptProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,17 @@ public final class Task {
 
     public @Nullable TaskFailures failures;
 
+    /** Null unless attempts cover only parts of the task, or pieces of it exist. */
+    public @Nullable Division division;
+
+    /** Whether an attempt has shown that the task must run undivided. */
+    public boolean isIndivisible;
+
+    /** What attempts have reported about the whole task; null for most tasks. */
+    private @Nullable Measurement measurement;
+
+    private record Measurement(long totalMicros, long positionCount, long restartMicros) {}
+
     Task(Partition partition) {
         this.partition = partition;
         stage = partition.stage;
@@ -34,5 +46,43 @@ public final class Task {
             }
         }
         return false;
+    }
+
+    /** Returns whether an attempt that gets {@code extracts} reads partitions of earlier stages. */
+    public boolean needsInputs(List<Piece> extracts) {
+        return extracts.isEmpty() || !stage.readsOnlyExtracts();
+    }
+
+    public void recordMeasurement(Attempt attempt, AttemptProgress progress, long nowMicros) {
+        long attemptMicros = attempt.getSlotMicros(nowMicros) + progress.getRemainingMicros();
+        if (!attempt.isPartial()) {
+            stage.results.recordForecast(attemptMicros);
+        }
+        measurement =
+                new Measurement(
+                        attempt.isPartial()
+                                ? Math.max(estimateMicros(), attemptMicros)
+                                : attemptMicros,
+                        Math.max(getPositionCount(), progress.getPositionCount()),
+                        Math.max(getRestartMicros(), progress.getRestartMicros()));
+    }
+
+    /** Call when the task has a result, which is a better estimate. */
+    public void clearMeasurement() {
+        measurement = null;
+    }
+
+    /** Returns the slot time of the whole task, or 0 if nothing is known of it. */
+    public long estimateMicros() {
+        return measurement == null ? partition.computeMicros : measurement.totalMicros;
+    }
+
+    /** Returns 0 until an attempt has counted the positions. */
+    public long getPositionCount() {
+        return measurement == null ? 0 : measurement.positionCount;
+    }
+
+    public long getRestartMicros() {
+        return measurement == null ? 0 : measurement.restartMicros;
     }
 }

@@ -1,7 +1,10 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.PositionRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,16 +15,38 @@ public final class TaskFailures {
     /** A restarted worker reports a crash to every leader that it registers with. */
     public final Set<Long> crashedAttemptIds = new HashSet<>();
 
-    public int taskFaultCount;
+    public final FailedRanges taskFaults = new FailedRanges();
+
     public int workerFaultCount;
     public long firstWorkerFaultMicros;
 
-    /** Started attempts that ended with their worker: by a revocation, or by a crash. */
-    public int lossCount;
+    /**
+     * Attempts that ended with their worker soon after their start: by a revocation, or by a crash.
+     */
+    public final FailedRanges earlyLosses = new FailedRanges();
 
     /** Whether the task was one of several suspects of a crash. */
     public boolean needsIsolation;
 
     /** The task is not leased before this time. */
     public long retryMicros;
+
+    /** The ranges of failed attempts. All those that one bad record has failed overlap. */
+    public static final class FailedRanges {
+        private final List<PositionRange> ranges = new ArrayList<>();
+
+        /**
+         * Adds {@code range}, and returns the number of ranges that overlap it, itself included.
+         */
+        public int addRange(PositionRange range) {
+            ranges.add(range);
+            return (int)
+                    ranges.stream()
+                            .filter(
+                                    other ->
+                                            other.getFirst() < range.getEnd()
+                                                    && range.getFirst() < other.getEnd())
+                            .count();
+        }
+    }
 }

@@ -41,7 +41,6 @@ public final class WorkerState {
     /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
     public boolean isRetiring;
 
-    public boolean hasFinishedTask;
     public boolean isReleased;
     public boolean isQuarantined;
     public boolean reachesStore = true;

@@ -79,7 +79,8 @@ public final class CopyPlacement {
                 .entrySet()
                 .removeIf(
                         entry ->
-                                entry.getKey().copies.targetCount == 0
+                                (entry.getKey().copies.targetCount == 0
+                                                && entry.getKey().attempts.isEmpty())
                                         || entry.getValue().workers.size()
                                                 > 2 * fleet.getWorkerCount());
         ringsByStage.values().forEach(ring -> ring.addWorker(worker));
@@ -92,7 +93,7 @@ public final class CopyPlacement {
     /** Returns a worker for one more copy of an available partition, or null if none suits. */
     @Nullable WorkerState chooseDestination(Partition partition) {
         Ring ring = ringsByStage.computeIfAbsent(partition.stage, this::createRing);
-        int groupSize = partition.stage.copies.targetCount;
+        int groupSize = partition.getTargetCopyCount();
         int firstIndex = ring.getIndex(partition.holders.getFirst()) / groupSize * groupSize;
         // The copy must finish before the holder's revocationMicros, so it may go to any group.
         if (partition.countSafeHolders() == 0) {

@@ -9,6 +9,7 @@ import io.spotline.scheduler.state.ImmutableLists;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
@@ -51,8 +52,8 @@ public final class Replicator {
     }
 
     public void markChanged(Partition partition) {
-        if (partition.holders.size() < partition.stage.copies.targetCount
-                || partition.countSafeHolders() < partition.stage.copies.targetCount) {
+        if (partition.holders.size() < partition.getTargetCopyCount()
+                || partition.countSafeHolders() < partition.getTargetCopyCount()) {
             changedPartitions.add(partition);
         }
     }
@@ -122,8 +123,12 @@ public final class Replicator {
         int safeCount = partition.countSafeHolders();
         int rank =
                 safeCount
-                        + (stage.isFrontier() || stage.hasActiveReader() ? 0 : BACKING_RANK_OFFSET);
-        while (safeCount + partition.plannedHolders.size() < stage.copies.targetCount) {
+                        + (stage.isFrontier()
+                                        || partition instanceof Piece
+                                        || stage.hasActiveReader()
+                                ? 0
+                                : BACKING_RANK_OFFSET);
+        while (safeCount + partition.plannedHolders.size() < partition.getTargetCopyCount()) {
             WorkerState destination = placement.chooseDestination(partition);
             if (destination == null) {
                 deferredPartitions.add(partition);
@@ -146,7 +151,7 @@ public final class Replicator {
         if (partition.stage.job.isEnding
                 || partition.holders.isEmpty()
                 || partition.holders.contains(destination)
-                || partition.countSafeHolders() >= partition.stage.copies.targetCount
+                || partition.countSafeHolders() >= partition.getTargetCopyCount()
                 || !CopyPlacement.hasRoom(destination, partition)) {
             dropPlan(partition, destination);
             return;
@@ -161,10 +166,13 @@ public final class Replicator {
         source.copies.outgoingCount++;
         endpoint.incomingById.put(transferId, new ActiveCopy(partition, source));
         endpoint.incomingBytes += partition.storedBytes;
+        Transfer.Builder transfer = Transfer.newBuilder();
+        if (partition instanceof Piece piece && piece.range != null) {
+            transfer.setPieceRange(piece.range);
+        }
         outbox.getMessage(destination)
                 .addTransfers(
-                        Transfer.newBuilder()
-                                .setTransferId(transferId)
+                        transfer.setTransferId(transferId)
                                 .setKind(TransferKind.TRANSFER_KIND_COPY)
                                 .setKey(partition.createKey())
                                 .setDigest(partition.digest)

@@ -29,24 +29,6 @@ class ClusterSchedulerTest {
     }
 
     @Test
-    void duplicatesTheTaskOfAWorkerThatHasJustStarted() {
-        cluster.addWorker(1, 1);
-        cluster.submitChain(2, 3, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
-        cluster.advanceTime(1000);
-        cluster.addWorker(2, 1);
-        int partitionIndex = cluster.leases.getLast().task().getKey().getPartitionIndex();
-
-        cluster.finishTask(1);
-        cluster.finishTask(1);
-        cluster.advanceTime(1000);
-
-        assertThat(cluster.leases)
-                .allMatch(lease -> lease.task().getKey().getPartitionIndex() == partitionIndex)
-                .extracting(ScriptedCluster.Lease::workerId)
-                .containsExactly(2L, 1L);
-    }
-
-    @Test
     void movesShortTasksWithLargeInputOnlyAfterTheHolderStalls() {
         cluster.partitionBytes = 100_000_000;
         cluster.addWorker(1, 1);

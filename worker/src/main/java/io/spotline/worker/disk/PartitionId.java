@@ -4,9 +4,14 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.PartitionKey;
 
 /** A {@link PartitionKey} that is cheap to create and to hash. */
-public record PartitionId(long jobId, int stageIndex, int partitionIndex) {
+public record PartitionId(long jobId, int stageIndex, int partitionIndex, long pieceId) {
+    public PartitionId(long jobId, int stageIndex, int partitionIndex) {
+        this(jobId, stageIndex, partitionIndex, 0);
+    }
+
     public static PartitionId fromKey(PartitionKey key) {
-        return new PartitionId(key.getJobId(), key.getStageIndex(), key.getPartitionIndex());
+        return new PartitionId(
+                key.getJobId(), key.getStageIndex(), key.getPartitionIndex(), key.getPieceId());
     }
 
     public PartitionKey toKey() {
@@ -14,11 +19,17 @@ public record PartitionId(long jobId, int stageIndex, int partitionIndex) {
                 .setJobId(jobId)
                 .setStageIndex(stageIndex)
                 .setPartitionIndex(partitionIndex)
+                .setPieceId(pieceId)
                 .build();
     }
 
     @Override
     public String toString() {
-        return Identifiers.formatId(jobId) + "-" + stageIndex + "-" + partitionIndex;
+        return Identifiers.formatId(jobId)
+                + "-"
+                + stageIndex
+                + "-"
+                + partitionIndex
+                + (pieceId == 0 ? "" : "-" + Identifiers.formatId(pieceId));
     }
 }

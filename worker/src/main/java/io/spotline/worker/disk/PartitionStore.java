@@ -3,6 +3,7 @@ package io.spotline.worker.disk;
 import io.spotline.execution.partition.CorruptPartitionException;
 import io.spotline.execution.partition.PartitionFile;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,9 @@ public final class PartitionStore implements AutoCloseable {
     // Readers wait for a file that cannot be read, so it is given up after 30 s of that.
     private static final Duration UNREADABLE_RETRY_DELAY = Duration.ofMillis(500);
     private static final int MAX_READ_ATTEMPT_COUNT = 60;
+
+    // Negative, because a piece id is also a file id, like the positive ids of attempts.
+    private static final RandomGenerator PIECE_IDS = new SecureRandom();
 
     private final WorkerLoop loop;
     private final EventSink events;
@@ -133,7 +139,20 @@ public final class PartitionStore implements AutoCloseable {
         usedBytes.addAndGet(storedBytes);
         partitions.put(partition.getId(), partition);
         journal.recordAddition(partition);
-        lastFileBytesByStage.put(getStageId(partition.getId()), storedBytes);
+        if (partition.getId().pieceId() == 0) {
+            lastFileBytesByStage.put(getStageId(partition.getId()), storedBytes);
+        }
+    }
+
+    /**
+     * Like {@link #addPartition}, for a piece of {@code task}. Returns {@code info} with its key.
+     */
+    public PartitionInfo addPiece(PartitionKey task, PartitionInfo info, Path file)
+            throws IOException {
+        long pieceId = PIECE_IDS.nextLong(Long.MIN_VALUE, 0);
+        PartitionInfo piece = info.toBuilder().setKey(task.toBuilder().setPieceId(pieceId)).build();
+        addPartition(piece, pieceId, file);
+        return piece;
     }
 
     private static PartitionId getStageId(PartitionId id) {

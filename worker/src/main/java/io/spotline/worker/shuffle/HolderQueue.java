@@ -79,7 +79,7 @@ final class HolderQueue implements ResponseHandler {
                         .setKind(isRelay ? ReadKind.READ_KIND_RELAYED : ReadKind.READ_KIND_BUCKETS)
                         .setMaxPayloadBytes(getMaxPayloadBytes());
         for (InputSlice slice : queuedSlices) {
-            request.addPartitionIndexes(slice.partitionIndex).addDigests(slice.getDigest());
+            PeerClient.addFile(request, slice.getId(), slice.getDigest());
             if (request.getDigestsCount() == ResponseEncoder.MAX_SLICE_COUNT) {
                 break;
             }

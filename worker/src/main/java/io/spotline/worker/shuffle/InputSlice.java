@@ -32,8 +32,7 @@ final class InputSlice {
     }
 
     PartitionId getId() {
-        return new PartitionId(
-                table.getStage().getJobId(), table.getStage().getStageIndex(), partitionIndex);
+        return table.getId(partitionIndex);
     }
 
     long getDigest() {

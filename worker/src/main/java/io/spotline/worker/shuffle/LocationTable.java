@@ -3,6 +3,7 @@ package io.spotline.worker.shuffle;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.worker.disk.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +13,26 @@ public final class LocationTable {
     private final StageKey stage;
     private final List<InputFetch> activeFetches = new ArrayList<>();
     private long[] digests = {};
+
+    // In a table of pieces: their ids, and the index of their task.
+    private List<Long> pieceIds = List.of();
+    private int taskIndex;
+
     private @Nullable Peer[] primaryHolders = {};
     private @Nullable Peer[] alternateHolders = {};
 
     /** Creates an empty table, on which readers wait for the first full update. */
     public LocationTable(StageKey stage) {
         this.stage = stage;
+    }
+
+    /** Returns the table of the {@code pieces} of task {@code taskIndex}. */
+    public static LocationTable createPieceTable(int taskIndex, LocationUpdate pieces) {
+        LocationTable table = new LocationTable(pieces.getStage());
+        table.applyUpdate(pieces);
+        table.pieceIds = pieces.getPieceIdsList();
+        table.taskIndex = taskIndex;
+        return table;
     }
 
     /** Applies a full table or a delta. Call {@link #resumeFetches} after a batch of updates. */
@@ -68,6 +83,13 @@ public final class LocationTable {
 
     boolean hasPartition(int partitionIndex) {
         return partitionIndex < digests.length;
+    }
+
+    PartitionId getId(int index) {
+        return pieceIds.isEmpty()
+                ? new PartitionId(stage.getJobId(), stage.getStageIndex(), index)
+                : new PartitionId(
+                        stage.getJobId(), stage.getStageIndex(), taskIndex, pieceIds.get(index));
     }
 
     long getDigest(int partitionIndex) {

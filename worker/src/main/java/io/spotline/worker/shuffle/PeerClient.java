@@ -148,12 +148,22 @@ public final class PeerClient {
     }
 
     static ReadRequest createRequest(ReadKind kind, PartitionId id, long digest) {
-        return ReadRequest.newBuilder()
-                .setKind(kind)
-                .setStage(StageKey.newBuilder().setJobId(id.jobId()).setStageIndex(id.stageIndex()))
-                .addPartitionIndexes(id.partitionIndex())
-                .addDigests(digest)
-                .build();
+        ReadRequest.Builder request =
+                ReadRequest.newBuilder()
+                        .setKind(kind)
+                        .setStage(
+                                StageKey.newBuilder()
+                                        .setJobId(id.jobId())
+                                        .setStageIndex(id.stageIndex()));
+        addFile(request, id, digest);
+        return request.build();
+    }
+
+    static void addFile(ReadRequest.Builder request, PartitionId id, long digest) {
+        request.addPartitionIndexes(id.partitionIndex()).addDigests(digest);
+        if (id.pieceId() != 0) {
+            request.addPieceIds(id.pieceId());
+        }
     }
 
     private void resolvePeer(Peer peer, PeerConnection connection) {

@@ -212,6 +212,7 @@ final class ResponseEncoder {
         return new PartitionId(
                 request.getStage().getJobId(),
                 request.getStage().getStageIndex(),
-                request.getPartitionIndexes(sliceIndex));
+                request.getPartitionIndexes(sliceIndex),
+                request.getPieceIdsCount() == 0 ? 0 : request.getPieceIds(sliceIndex));
     }
 }

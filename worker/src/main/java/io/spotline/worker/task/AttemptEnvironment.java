@@ -1,12 +1,10 @@
 package io.spotline.worker.task;
 
-import io.spotline.execution.LoadedJob;
+import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
-import io.spotline.protocol.message.PartitionInfo;
-import io.spotline.protocol.message.TaskSpec;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import java.io.IOException;
@@ -24,6 +22,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final SourceInput source;
     private final Path outputFile;
     private final Cancellation cancellation;
+    private final @Nullable RangeEnvironment range;
     private volatile @Nullable Path scratchDirectory;
 
     AttemptEnvironment(
@@ -31,7 +30,9 @@ final class AttemptEnvironment implements TaskEnvironment {
             List<List<MemorySegment>> inputs,
             SourceInput source,
             Path outputFile,
-            Cancellation cancellation) {
+            Cancellation cancellation,
+            @Nullable RangeEnvironment range) {
+        this.range = range;
         this.services = services;
         this.inputs = inputs;
         this.source = source;
@@ -39,13 +40,14 @@ final class AttemptEnvironment implements TaskEnvironment {
         this.cancellation = cancellation;
     }
 
-    PartitionInfo runTask(LoadedJob job, TaskSpec task) throws TaskFailedException, IOException {
+    /** Runs {@code step}, which uses this environment, and cleans up after it. */
+    <T> T runStep(Outcome.Step<T> step) throws TaskFailedException, IOException {
         try {
-            PartitionInfo info = job.runTask(task, this);
-            throwSourceFailure();
-            return info;
+            T result = step.runStep();
+            source.throwFailure();
+            return result;
         } catch (TaskFailedException e) {
-            throwSourceFailure();
+            source.throwFailure();
             throw e;
         } finally {
             source.closeStreams();
@@ -60,11 +62,9 @@ final class AttemptEnvironment implements TaskEnvironment {
         return directory == null ? 0 : DataDirectory.measureTree(directory);
     }
 
-    private void throwSourceFailure() throws IOException {
-        IOException failure = source.getFailure();
-        if (failure != null) {
-            throw failure;
-        }
+    @Override
+    public @Nullable RangeEnvironment getRangeEnvironment() {
+        return range;
     }
 
     @Override

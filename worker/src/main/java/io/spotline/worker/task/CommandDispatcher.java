@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,12 +85,8 @@ public final class CommandDispatcher {
         if (message.getLocationsCount() > 0) {
             applyLocations(message.getLocationsList());
         }
-        for (long attemptId : message.getCancelledAttemptIdsList()) {
-            TaskAttempt attempt = attemptsById.get(attemptId);
-            if (attempt != null) {
-                attempt.cancelAttempt();
-            }
-        }
+        message.getCancelledAttemptIdsList()
+                .forEach(attemptId -> applyToAttempt(attemptId, TaskAttempt::cancelAttempt));
         context.partitions()
                 .deletePartitions(
                         message.getDeletedPartitionsList().stream()
@@ -97,6 +94,18 @@ public final class CommandDispatcher {
                                 .toList());
         message.getTasksList().forEach(this::startTask);
         message.getTransfersList().forEach(this::startTransfer);
+        message.getSplitsList()
+                .forEach(
+                        split ->
+                                applyToAttempt(
+                                        split.getAttemptId(),
+                                        attempt -> attempt.splitRange(split)));
+        message.getAttemptPiecesList()
+                .forEach(
+                        pieces ->
+                                applyToAttempt(
+                                        pieces.getAttemptId(),
+                                        attempt -> attempt.fetchPieces(pieces)));
         diskMonitor.startChecks();
         for (StageKey stage : message.getReleasedInputsList()) {
             WorkerJob job = jobsById.get(stage.getJobId());
@@ -188,6 +197,14 @@ public final class CommandDispatcher {
             PartitionTransfer transfer = new PartitionTransfer(services, job, spec);
             transfersById.put(transferId, transfer);
             transfer.startTransfer(() -> transfersById.remove(transferId));
+        }
+    }
+
+    /** Does nothing if the attempt has ended, which the leader will hear of. */
+    private void applyToAttempt(long attemptId, Consumer<TaskAttempt> action) {
+        TaskAttempt attempt = attemptsById.get(attemptId);
+        if (attempt != null) {
+            action.accept(attempt);
         }
     }
 }

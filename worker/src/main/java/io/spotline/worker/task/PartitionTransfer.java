@@ -159,6 +159,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                             .setKey(transfer.getKey())
                             .setComputeMicros(computeMicros)
                             .build();
+            if (transfer.hasPieceRange()) {
+                info = info.toBuilder().setPieceRange(transfer.getPieceRange()).build();
+            }
             if (isCopy) {
                 services.copyCpu().addStoringTime(startNanos);
             }

@@ -89,6 +89,12 @@ public final class SlotPool implements AutoCloseable {
         return true;
     }
 
+    /** Frees the slot of a task that waits for other tasks. It later continues without one. */
+    synchronized void yieldSlot(Ticket ticket) {
+        releaseSlot(ticket);
+        fillSlots(null);
+    }
+
     /** Returns the number of abandoned tasks that still run. */
     synchronized int countAbandonedTasks() {
         return abandonedTickets.size();

@@ -128,8 +128,12 @@ final class SourceInput {
         return TimeUnit.NANOSECONDS.toMicros(waitNanos.sum());
     }
 
-    @Nullable IOException getFailure() {
-        return failure;
+    /** Throws the first failure of a read, if any. */
+    void throwFailure() throws IOException {
+        IOException cause = failure;
+        if (cause != null) {
+            throw cause;
+        }
     }
 
     /** Closes the streams that the task left open. */

@@ -2,10 +2,15 @@ package io.spotline.worker.task;
 
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
@@ -24,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One attempt of a task, from its lease to its result. Confined to the worker loop. */
-final class TaskAttempt implements DiskMonitor.FileWriter {
+final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(TaskAttempt.class);
     private static final int MAX_PREFETCH_THREAD_COUNT = 8;
     // A slot's share of the fetch budget is divided among this many leased source tasks.
@@ -59,6 +65,12 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     private final SourceInput source;
     private final Cancellation cancellation = new Cancellation();
     private final List<InputFetch> fetches = new ArrayList<>();
+
+    /** Null in a stage whose tasks are not divided. */
+    private final @Nullable PieceExchange pieces;
+
+    private @Nullable AttemptDivider divider;
+    private boolean isAwaitingPieces;
     private Phase phase = Phase.FETCHING;
     private @Nullable LoadedJob loadedJob;
     private SlotPool.@Nullable Ticket ticket;
@@ -75,11 +87,12 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     TaskAttempt(TaskServices services, WorkerJob job, TaskSpec spec, Runnable finishListener) {
         this.services = services;
         this.job = job;
-        this.spec = spec;
+
         this.finishListener = finishListener;
         loop = services.getLoop();
         partitions = services.fetchContext().partitions();
         stage = job.getStage(spec.getKey().getStageIndex());
+        this.spec = restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
@@ -93,6 +106,33 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                         job.getSourceReads(),
                         spec.getSplitsList(),
                         maxPrefetchBytes);
+        pieces =
+                stage.getDivision() == DivisionKind.DIVISION_KIND_NONE
+                                || job.getDefinition().getVerifyDeterminism()
+                        ? null
+                        : new PieceExchange(
+                                services.fetchContext(),
+                                services.events(),
+                                job,
+                                spec,
+                                outputFile,
+                                source,
+                                this);
+    }
+
+    /** An attempt of a range of keys needs only the buckets of those. */
+    private static TaskSpec restrictInputs(TaskSpec spec, Stage stage) {
+        if (!spec.hasRange() || stage.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY) {
+            return spec;
+        }
+        TaskSpec.Builder restricted = spec.toBuilder();
+        for (int index = 0; index < stage.getInputsCount(); index++) {
+            if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+                restricted.setInputs(
+                        index, Positions.restrictBuckets(spec.getInputs(index), spec.getRange()));
+            }
+        }
+        return restricted.build();
     }
 
     @Override
@@ -101,15 +141,22 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     RunningTask describeTask() {
-        return RunningTask.newBuilder()
-                .setAttemptId(spec.getAttemptId())
-                .setKey(spec.getKey())
-                .setInputsFetched(areInputsFetched)
-                .setSlotMicros(
-                        slotStartNanos == 0
-                                ? 0
-                                : TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - slotStartNanos))
-                .build();
+        RunningTask.Builder task =
+                RunningTask.newBuilder()
+                        .setAttemptId(spec.getAttemptId())
+                        .setKey(spec.getKey())
+                        .setInputsFetched(areInputsFetched)
+                        .setSlotMicros(slotStartNanos == 0 ? 0 : measureSlotMicros())
+                        .setAwaitsPieces(isAwaitingPieces);
+        if (pieces != null && !pieces.getOpenRange().equals(Positions.WHOLE_TASK)) {
+            task.setRange(pieces.getOpenRange());
+        }
+        return task.build();
+    }
+
+    private long measureSlotMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - slotStartNanos)
+                - (pieces == null ? 0 : pieces.getExcludedMicros());
     }
 
     void startAttempt() {
@@ -119,7 +166,11 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
             runStep(source::prefetchRanges, this::finishPrefetch);
         }
         for (int index = 0; index < stage.getInputsCount(); index++) {
-            fetches.add(job.fetchInput(stage.getInputs(index), spec.getInputs(index)));
+            fetches.add(
+                    index < spec.getExtractsCount()
+                            ? job.fetchPieces(
+                                    spec.getKey(), spec.getExtracts(index), spec.getInputs(index))
+                            : job.fetchInput(stage.getInputs(index), spec.getInputs(index)));
         }
         pendingFetchCount = fetches.size();
         for (InputFetch fetch : List.copyOf(fetches)) {
@@ -179,7 +230,18 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
                             fetches.stream().map(InputFetch::getSegments).toList(),
                             source,
                             outputFile,
-                            cancellation);
+                            cancellation,
+                            pieces);
+            if (pieces != null) {
+                divider =
+                        new AttemptDivider(
+                                loop,
+                                services.events(),
+                                spec,
+                                stage,
+                                pieces.getGate(),
+                                new InputScanner(services, job, spec, code, fetches));
+            }
             computeEnvironment = environment;
             ticket =
                     services.slots()
@@ -190,26 +252,72 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
 
     /** The only method that runs off the loop. */
     private void computeInSlot(LoadedJob code, AttemptEnvironment environment) {
-        long startNanos = System.nanoTime();
-        slotStartNanos = startNanos;
-        loop.postAction(
-                () ->
-                        reportEvent(
-                                WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId())));
-        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
+        slotStartNanos = System.nanoTime();
+        if (pieces != null) {
+            pieces.startTimer();
+        }
+        loop.postAction(this::reportStart);
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK && isHead()) {
             partitions.prepareFile(PartitionId.fromKey(spec.getKey()), outputFile);
         }
         Outcome<PartitionInfo> outcome =
                 cancellation.runInterruptibly(
-                        () -> Outcome.captureOutcome(() -> environment.runTask(code, spec)));
-        long slotMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+                        () ->
+                                Outcome.captureOutcome(
+                                        () ->
+                                                environment.runStep(
+                                                        () -> code.runTask(spec, environment))));
+        long slotMicros = measureSlotMicros();
         loop.postAction(() -> finishComputing(outcome, slotMicros));
+    }
+
+    private void reportStart() {
+        reportEvent(WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId()));
+        if (divider != null) {
+            divider.startReports();
+        }
+    }
+
+    private boolean isHead() {
+        return spec.getRange().getFirst() == 0;
+    }
+
+    void splitRange(SplitRequest request) {
+        if (divider != null) {
+            divider.splitRange(request);
+        }
+    }
+
+    void fetchPieces(AttemptPieces message) {
+        if (pieces != null) {
+            pieces.fetchPieces(message);
+        }
+    }
+
+    @Override
+    public void startWaiting() {
+        isAwaitingPieces = true;
+        Objects.requireNonNull(divider).stopReports();
+        services.slots().yieldSlot(Objects.requireNonNull(ticket));
+        // Broadcast and summary inputs follow the others, and later operators may still read them.
+        while (!fetches.isEmpty()
+                && !WorkerJob.isShared(stage.getInputs(stage.getInputsCount() - fetches.size()))) {
+            fetches.removeFirst().releaseFetch();
+        }
+        reportEvent(WorkerEvent.newBuilder().setAwaitingPiecesAttemptId(spec.getAttemptId()));
+    }
+
+    @Override
+    public void abortAttempt(IOException cause) {
+        abortWriting(
+                TaskFailures.createFailure(FailureKind.FAILURE_KIND_PREEMPTED, cause.toString()));
     }
 
     private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
         computeMicros = slotMicros;
         releaseInputs();
         if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
+                && isHead()
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
             phase = Phase.UPLOADING;
@@ -248,7 +356,14 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
         }
         switch (outcome) {
             case Outcome.Succeeded<PartitionInfo>(PartitionInfo info) ->
-                    commitOutput(info.toBuilder().setComputeMicros(computeMicros).build());
+                    commitOutput(
+                            info.toBuilder()
+                                    .setComputeMicros(
+                                            computeMicros
+                                                    + (pieces == null
+                                                            ? 0
+                                                            : pieces.getPieceMicros()))
+                                    .build());
             case Outcome.Failed<PartitionInfo>(TaskFailedException failure) -> failAttempt(failure);
         }
     }
@@ -258,6 +373,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
         try {
             if (phase == Phase.UPLOADING) {
                 partitions.addSinkPart(info);
+            } else if (!isHead()) {
+                info = partitions.addPiece(spec.getKey(), info, outputFile);
             } else {
                 partitions.addPartition(info, spec.getAttemptId(), outputFile);
             }
@@ -281,6 +398,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
             return;
         }
         cancellation.requestCancellation();
+        if (pieces != null) {
+            pieces.cancelWait();
+        }
         if (phase == Phase.UPLOADING) {
             cancellation.interruptThreads();
         } else if (ticket == null || services.slots().removeTask(ticket)) {
@@ -390,6 +510,12 @@ final class TaskAttempt implements DiskMonitor.FileWriter {
     }
 
     private void releaseInputs() {
+        if (divider != null) {
+            divider.stopReports();
+        }
+        if (pieces != null) {
+            pieces.releasePieces();
+        }
         fetches.forEach(InputFetch::releaseFetch);
         fetches.clear();
         if (prefetchThreadCount == 0) {

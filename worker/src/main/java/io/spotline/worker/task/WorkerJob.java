@@ -5,11 +5,14 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
@@ -152,8 +155,7 @@ final class WorkerJob {
     /** Returns a fetch that the caller must release. All tasks share a broadcast or a summary. */
     InputFetch fetchInput(StageInput input, InputRange range) {
         LocationTable table = getTable(input.getStageIndex());
-        if (input.getKind() != InputKind.INPUT_KIND_BROADCAST
-                && input.getKind() != InputKind.INPUT_KIND_SUMMARY) {
+        if (!isShared(input)) {
             return InputFetch.startFetch(services.fetchContext(), table, range);
         }
         SharedInput key = new SharedInput(input.getStageIndex(), range);
@@ -166,6 +168,26 @@ final class WorkerJob {
             sharedFetches.put(key, fetch);
         }
         return fetch.retainFetch();
+    }
+
+    /** Returns a fetch of {@code buckets} of each of the {@code pieces} of {@code task}. */
+    InputFetch fetchPieces(PartitionKey task, LocationUpdate pieces, InputRange buckets) {
+        pieces.getPeersList()
+                .forEach(peer -> services.fetchContext().peers().markPeerAlive(peer.getWorkerId()));
+        return InputFetch.startFetch(
+                services.fetchContext(),
+                LocationTable.createPieceTable(task.getPartitionIndex(), pieces),
+                buckets.toBuilder()
+                        .setFirstPartition(0)
+                        .setEndPartition(pieces.getPieceIdsCount())
+                        .build());
+    }
+
+    int countShuffleInputs(TaskSpec task) {
+        return (int)
+                getStage(task.getKey().getStageIndex()).getInputsList().stream()
+                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
+                        .count();
     }
 
     void releaseInput(int stageIndex) {
@@ -216,5 +238,10 @@ final class WorkerJob {
                             job.close();
                             DataDirectory.deleteTree(jarFile);
                         });
+    }
+
+    static boolean isShared(StageInput input) {
+        return input.getKind() == InputKind.INPUT_KIND_BROADCAST
+                || input.getKind() == InputKind.INPUT_KIND_SUMMARY;
     }
 }

@@ -1,0 +1,18 @@
+package io.spotline.execution;
+
+import io.spotline.execution.task.PositionGate;
+import io.spotline.protocol.message.PartitionInfo;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** What the worker provides to an attempt that may cover only a range of its task. */
+public interface RangeEnvironment {
+    PositionGate getGate();
+
+    /** Takes the finished piece {@code info} from the output path, which is then written again. */
+    void storePiece(PartitionInfo info) throws IOException;
+
+    /** Waits for the blocks of the pieces that follow the attempt's range, in order. */
+    List<MemorySegment> awaitPieces() throws IOException;
+}

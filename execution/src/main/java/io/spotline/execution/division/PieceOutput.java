@@ -1,0 +1,106 @@
+package io.spotline.execution.division;
+
+import io.spotline.execution.RangeEnvironment;
+import io.spotline.execution.codec.ByteWriter;
+import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.operator.Operator;
+import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.PartitionInfo;
+import java.io.IOException;
+
+/** Writes the records at the cut to pieces: one more at each boundary that the gate signals. */
+public final class PieceOutput<T> extends Operator<T> {
+    private static final int FLUSH_BYTES = 60 << 10;
+
+    private final TaskContext task;
+    private final RangeEnvironment environment;
+    private final Codec<T> codec;
+    private final ByteWriter buffer = new ByteWriter();
+    private PartitionWriter file;
+    private long firstPosition;
+    private long recordCount;
+
+    public PieceOutput(TaskContext task, RangeEnvironment environment, Class<T> type) {
+        this.task = task;
+        this.environment = environment;
+        codec = Codecs.getCodec(type);
+        firstPosition = task.getTask().getRange().getFirst();
+        file = openFile(task);
+        task.registerResource(() -> file.close());
+        environment.getGate().setBoundaryListener(this::startNextPiece);
+    }
+
+    private static PartitionWriter openFile(TaskContext task) {
+        try {
+            return new PartitionWriter(
+                    task.getEnvironment().getOutputFile(),
+                    1,
+                    task.getEnvironment().getCompression());
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+    }
+
+    @Override
+    public void emit(T record) {
+        int startOffset = buffer.getPosition();
+        try {
+            codec.encode(buffer, record);
+            ByteWriter.checkRecordSize(buffer.getPosition() - startOffset);
+        } catch (RuntimeException cause) {
+            // An undivided run never stores these records, so they need not be encodable.
+            throw task.recordIndivisibility(cause.toString());
+        }
+        if (buffer.getPosition() == startOffset) {
+            throw task.recordIndivisibility("a record has no bytes");
+        }
+        recordCount++;
+        if (buffer.getPosition() >= FLUSH_BYTES) {
+            try {
+                flushBuffer();
+            } catch (IOException exception) {
+                throw task.recordIoFailure(exception);
+            }
+        }
+    }
+
+    private void startNextPiece(long position) {
+        try {
+            environment.storePiece(finishPiece(position));
+            file = openFile(task);
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        try {
+            task.setResult(finishPiece(environment.getGate().getEndPosition()));
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+    }
+
+    private PartitionInfo finishPiece(long endPosition) throws IOException {
+        flushBuffer();
+        PartitionInfo info =
+                file.finishFile(recordCount).toBuilder()
+                        .setPieceRange(Positions.createRange(firstPosition, endPosition))
+                        .build();
+        file.close();
+        firstPosition = endPosition;
+        recordCount = 0;
+        return info;
+    }
+
+    private void flushBuffer() throws IOException {
+        // Also fails after an error of a later operator that a function has caught.
+        task.checkFailure();
+        file.appendRecords(0, buffer.getBuffer(), 0, buffer.getPosition());
+        buffer.setPosition(0);
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * Runs one task on several workers, with the bytes of a single run.
+ *
+ * <p>A stage's operators have a <i>gate</i>, which gives each item a position, and a later
+ * <i>cut</i>. The operators between the two keep no state from one position to the next, so any
+ * attempt can run them on any range of positions. The <i>head</i> attempt starts at position 0 and
+ * writes the task's output. Other attempts store the records that reach the cut as <i>pieces</i>.
+ * After its own range, the head passes the pieces' records to the operators behind the cut, in
+ * order. Those operators, such as a combiner, see exactly the records of an undivided run.
+ */
+package io.spotline.execution.division;

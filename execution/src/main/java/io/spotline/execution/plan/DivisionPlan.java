@@ -1,0 +1,63 @@
+package io.spotline.execution.plan;
+
+import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.protocol.message.DivisionKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the gate and the cut of a stage are; see {@link io.spotline.execution.division}.
+ *
+ * @param gateIndex the number of operators before the gate, which every attempt repeats
+ * @param cutIndex the number of operators before the cut
+ * @param cutType the type of the records at the cut
+ * @param keyLayouts for a gate in a keyed reader, the layouts of the stage's shuffle inputs
+ */
+record DivisionPlan(
+        Gate gate, int gateIndex, int cutIndex, Class<?> cutType, List<EntryLayout> keyLayouts) {
+    /** What has a position. */
+    enum Gate {
+        /** The keys of the reader. */
+        KEYS,
+        /** The records that enter the operator at {@code gateIndex}. */
+        RECORDS,
+        /** The batches of the pipe at {@code gateIndex}. */
+        BATCHES
+    }
+
+    /**
+     * Puts the gate at the first pipe, or else as early as possible. Returns null if no function of
+     * the job could run between a gate and a cut.
+     */
+    static @Nullable DivisionPlan planDivision(
+            Class<?> readerType, List<EntryLayout> keyLayouts, List<Node> operators) {
+        List<Operation.State> states = operators.stream().map(DivisionPlan::getState).toList();
+        Gate gate = Gate.BATCHES;
+        int gateIndex = states.indexOf(Operation.State.PER_BATCH);
+        if (gateIndex < 0) {
+            gate = keyLayouts.isEmpty() ? Gate.RECORDS : Gate.KEYS;
+            gateIndex = keyLayouts.isEmpty() ? states.indexOf(Operation.State.NONE) : 0;
+        }
+        if (gateIndex < 0) {
+            return null;
+        }
+        int cutIndex = gate == Gate.BATCHES ? gateIndex + 1 : gateIndex;
+        while (cutIndex < states.size() && states.get(cutIndex) == Operation.State.NONE) {
+            cutIndex++;
+        }
+        Class<?> cutType = cutIndex == 0 ? readerType : operators.get(cutIndex - 1).recordType;
+        return new DivisionPlan(gate, gateIndex, cutIndex, cutType, keyLayouts);
+    }
+
+    private static Operation.State getState(Node operator) {
+        return operator.operation instanceof Operation.Narrow narrow
+                ? narrow.state()
+                : Operation.State.PER_PARTITION;
+    }
+
+    DivisionKind getKind() {
+        return gate == Gate.KEYS
+                ? DivisionKind.DIVISION_KIND_BY_KEY
+                : DivisionKind.DIVISION_KIND_BY_ORDINAL;
+    }
+}

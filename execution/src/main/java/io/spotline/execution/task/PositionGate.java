@@ -1,0 +1,145 @@
+package io.spotline.execution.task;
+
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.PositionRange;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.function.LongConsumer;
+
+/**
+ * Admits the items of a task whose positions are in one attempt's range. The task's thread calls
+ * {@link #admitPosition} for each item, with ascending positions. Any other thread can lower the
+ * range's end meanwhile, without waiting for the current item.
+ */
+public final class PositionGate {
+    private static final VarHandle POSITION;
+
+    static {
+        try {
+            POSITION =
+                    MethodHandles.lookup()
+                            .findVarHandle(PositionGate.class, "position", long.class);
+        } catch (ReflectiveOperationException e) {
+            throw new ExceptionInInitializerError(e);
+        }
+    }
+
+    private final long firstPosition;
+
+    /** Positions from this one take the lock. It is below {@link #endPosition} to signal. */
+    private volatile long limit = Long.MIN_VALUE;
+
+    @SuppressWarnings("UnusedVariable") // Accessed through POSITION.
+    private long position = -1;
+
+    // Confined to the task's thread.
+    private long admittedPosition = -1;
+    private boolean isPassed;
+    private LongConsumer boundaryListener = _ -> {};
+
+    // Guarded by this.
+    private long endPosition;
+    private boolean isClosed;
+    private boolean isBoundaryRequested;
+    private Progress start = new Progress(0, -1);
+
+    /** The position of the current item at {@code nanos}. */
+    public record Progress(long nanos, long position) {}
+
+    public PositionGate(PositionRange range) {
+        firstPosition = range.getFirst();
+        endPosition = range.getEnd();
+    }
+
+    /** Returns whether the item at {@code nextPosition} belongs to this attempt. */
+    public boolean admitPosition(long nextPosition) {
+        if (nextPosition < firstPosition || isPassed) {
+            return false;
+        }
+        // The store precedes the load of limit, and lowerEnd does the reverse. A full fence here
+        // would cost more than a light function, so closeRange detects the remaining race.
+        POSITION.setOpaque(this, nextPosition);
+        if (nextPosition >= limit && !admitUnderLock(nextPosition)) {
+            return false;
+        }
+        admittedPosition = nextPosition;
+        return true;
+    }
+
+    private boolean admitUnderLock(long nextPosition) {
+        synchronized (this) {
+            if (nextPosition >= endPosition) {
+                isPassed = true;
+                isClosed = true;
+                return false;
+            }
+            if (admittedPosition < 0) {
+                start = new Progress(System.nanoTime(), nextPosition);
+            }
+            if (isBoundaryRequested && nextPosition == admittedPosition) {
+                return true;
+            }
+            limit = endPosition;
+            if (!isBoundaryRequested || admittedPosition < 0) {
+                return true;
+            }
+            isBoundaryRequested = false;
+        }
+        boundaryListener.accept(nextPosition);
+        return true;
+    }
+
+    /** Returns whether no later item will be admitted. */
+    public boolean isPassed() {
+        return isPassed;
+    }
+
+    /** {@code listener} runs on the task's thread, before the item at a requested boundary. */
+    public void setBoundaryListener(LongConsumer listener) {
+        boundaryListener = listener;
+    }
+
+    /**
+     * Fixes the range after its last item, and returns its end; or -1 if an item beyond that end
+     * was admitted while {@link #lowerEnd} ran.
+     */
+    public synchronized long closeRange() {
+        isClosed = true;
+        return admittedPosition < endPosition ? endPosition : -1;
+    }
+
+    public synchronized void requestBoundary() {
+        isBoundaryRequested = true;
+        limit = Long.MIN_VALUE;
+    }
+
+    /**
+     * Ends the range at {@code requestedEnd}, or just after the current item if that is later.
+     * Returns the positions that the attempt no longer covers, which may be none.
+     */
+    public synchronized PositionRange lowerEnd(long requestedEnd) {
+        long previousEnd = endPosition;
+        if (!isClosed) {
+            limit = Long.MIN_VALUE;
+            VarHandle.fullFence();
+            long minEnd = Math.max(firstPosition, (long) POSITION.getOpaque(this)) + 1;
+            endPosition = Math.min(previousEnd, Math.max(requestedEnd, minEnd));
+        }
+        return Positions.createRange(endPosition, previousEnd);
+    }
+
+    public synchronized long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns the first item's progress; its position is -1 until there is one. */
+    public synchronized Progress getStart() {
+        return start;
+    }
+
+    /** Returns the current item's progress, or the range's end once that is reached. */
+    public synchronized Progress getProgress() {
+        return new Progress(
+                System.nanoTime(), isClosed ? endPosition : (long) POSITION.getOpaque(this));
+    }
+}

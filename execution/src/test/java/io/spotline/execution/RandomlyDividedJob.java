@@ -1,0 +1,246 @@
+package io.spotline.execution;
+
+import io.spotline.execution.partition.Compression;
+import io.spotline.execution.partition.PartitionFile;
+import io.spotline.execution.task.PositionGate;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TaskSpec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Runs each task of a divisible stage as a head and several other attempts, with seeded random
+ * ranges, piece boundaries and use of extracts.
+ */
+public final class RandomlyDividedJob implements LoadedJob {
+    private final LoadedJob job;
+    private final long seed;
+    private final AtomicInteger pieceCount = new AtomicInteger();
+
+    public RandomlyDividedJob(LoadedJob job, long seed) {
+        this.job = job;
+        this.seed = seed;
+    }
+
+    /** Returns the number of pieces that held records. */
+    public int getPieceCount() {
+        return pieceCount.get();
+    }
+
+    @Override
+    public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
+            throws TaskFailedException {
+        Stage stage = job.getStageGraph().getStages(task.getKey().getStageIndex());
+        if (stage.getDivision() == DivisionKind.DIVISION_KIND_NONE) {
+            return job.runTask(task, environment);
+        }
+        try {
+            return divideTask(task, stage, environment);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private PartitionInfo divideTask(TaskSpec task, Stage stage, TaskEnvironment environment)
+            throws TaskFailedException, IOException {
+        SplittableRandom random = new SplittableRandom(seed ^ task.getKey().getPartitionIndex());
+        boolean isKeyed = stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY;
+        PositionRange extent =
+                isKeyed
+                        ? Positions.computeKeyRange(task.getInputs(0))
+                        : Positions.createRange(0, job.countPositions(task, environment));
+        TreeSet<Long> cuts = new TreeSet<>(List.of(Positions.END));
+        for (int count = random.nextInt(1, 6); count > 0; count--) {
+            cuts.add(random.nextLong(extent.getFirst(), Math.max(1, extent.getEnd())) + 1);
+        }
+        List<PositionRange> ranges =
+                cuts.headSet(Positions.END).stream()
+                        .map(first -> Positions.createRange(first, cuts.higher(first)))
+                        .toList();
+        List<Path> extractFiles = new ArrayList<>();
+        if (isKeyed && random.nextBoolean()) {
+            long inputCount =
+                    stage.getInputsList().stream()
+                            .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
+                            .count();
+            while (extractFiles.size() < inputCount * ranges.size()) {
+                extractFiles.add(createFile(environment));
+            }
+            job.extractInputs(task, environment, ranges, extractFiles);
+        }
+        List<MemorySegment> pieces = new ArrayList<>();
+        for (int index = 0; index < ranges.size(); index++) {
+            Attempt attempt =
+                    new Attempt(environment, createFile(environment), ranges.get(index), pieces);
+            TaskSpec.Builder spec = task.toBuilder().setRange(ranges.get(index));
+            for (int input = 0; input < extractFiles.size() / ranges.size(); input++) {
+                attempt.extracts.put(
+                        input, readBlocks(extractFiles.get(input * ranges.size() + index)));
+                spec.setInputs(
+                        input, Positions.restrictBuckets(task.getInputs(input), ranges.get(index)));
+            }
+            attempt.boundaryCount = random.nextInt(4);
+            attempt.requestBoundary();
+            attempt.storePiece(job.runTask(spec.build(), attempt));
+        }
+        Attempt head =
+                new Attempt(environment, environment.getOutputFile(), Positions.WHOLE_TASK, pieces);
+        head.gate.lowerEnd(cuts.first());
+        return job.runTask(task, head);
+    }
+
+    private static Path createFile(TaskEnvironment environment) throws IOException {
+        return Files.createTempFile(environment.getScratchDirectory(), "piece", null);
+    }
+
+    private static MemorySegment readBlocks(Path file) throws IOException {
+        MemorySegment content = MemorySegment.ofArray(Files.readAllBytes(file));
+        Files.delete(file);
+        PartitionFile index = PartitionFile.readIndex(content);
+        return index.sliceBuckets(content, 0, index.getBucketCount());
+    }
+
+    private final class Attempt implements TaskEnvironment, RangeEnvironment {
+        final TaskEnvironment environment;
+        final Path outputFile;
+        final PositionGate gate;
+        final List<MemorySegment> pieces;
+        final Map<Integer, MemorySegment> extracts = new HashMap<>();
+        int boundaryCount;
+
+        Attempt(
+                TaskEnvironment environment,
+                Path outputFile,
+                PositionRange range,
+                List<MemorySegment> pieces) {
+            this.environment = environment;
+            this.outputFile = outputFile;
+            this.pieces = pieces;
+            gate = new PositionGate(range);
+        }
+
+        void requestBoundary() {
+            if (boundaryCount-- > 0) {
+                gate.requestBoundary();
+            }
+        }
+
+        @Override
+        public void storePiece(PartitionInfo info) throws IOException {
+            pieces.add(readBlocks(outputFile));
+            pieceCount.addAndGet(info.getRecordCount() > 0 ? 1 : 0);
+            requestBoundary();
+        }
+
+        @Override
+        public PositionGate getGate() {
+            return gate;
+        }
+
+        @Override
+        public List<MemorySegment> awaitPieces() {
+            return pieces;
+        }
+
+        @Override
+        public RangeEnvironment getRangeEnvironment() {
+            return this;
+        }
+
+        @Override
+        public List<MemorySegment> getInputSegments(int inputIndex) {
+            return extracts.containsKey(inputIndex)
+                    ? List.of(extracts.get(inputIndex))
+                    : environment.getInputSegments(inputIndex);
+        }
+
+        @Override
+        public InputStream openSource(InputSplit split, long offset) throws IOException {
+            return environment.openSource(split, offset);
+        }
+
+        @Override
+        public long getMemoryBudgetBytes() {
+            return environment.getMemoryBudgetBytes();
+        }
+
+        @Override
+        public Path getScratchDirectory() throws IOException {
+            return environment.getScratchDirectory();
+        }
+
+        @Override
+        public Path getSharedScratchDirectory() throws IOException {
+            return environment.getSharedScratchDirectory();
+        }
+
+        @Override
+        public Path getOutputFile() {
+            return outputFile;
+        }
+
+        @Override
+        public Compression getCompression() {
+            return environment.getCompression();
+        }
+
+        @Override
+        public boolean isCancelled() {
+            return environment.isCancelled();
+        }
+    }
+
+    @Override
+    public StageGraph getStageGraph() {
+        return job.getStageGraph();
+    }
+
+    @Override
+    public long countPositions(TaskSpec task, TaskEnvironment environment)
+            throws TaskFailedException {
+        return job.countPositions(task, environment);
+    }
+
+    @Override
+    public List<PartitionInfo> extractInputs(
+            TaskSpec task,
+            TaskEnvironment environment,
+            List<PositionRange> ranges,
+            List<Path> files)
+            throws TaskFailedException {
+        return job.extractInputs(task, environment, ranges, files);
+    }
+
+    @Override
+    public ClassLoader getClassLoader() {
+        return job.getClassLoader();
+    }
+
+    @Override
+    public void releaseBroadcast(int stageIndex) {
+        job.releaseBroadcast(stageIndex);
+    }
+
+    @Override
+    public void close() {
+        job.close();
+    }
+}

@@ -1,0 +1,46 @@
+package io.spotline.protocol;
+
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.PositionRange;
+
+/** Positions within a task; see {@link io.spotline.protocol.message.DivisionKind}. */
+public final class Positions {
+    /** The end of the last range of every task. */
+    public static final long END = Long.MAX_VALUE;
+
+    public static final PositionRange WHOLE_TASK = createRange(0, END);
+
+    private static final int KEY_POSITION_BITS = 32;
+
+    private Positions() {}
+
+    public static PositionRange createRange(long first, long end) {
+        return PositionRange.newBuilder().setFirst(first).setEnd(end).build();
+    }
+
+    /** Returns the position of a key: the high bits of its hash, which also give its bucket. */
+    public static long computeKeyPosition(long hash) {
+        return (hash ^ Long.MIN_VALUE) >>> (Long.SIZE - KEY_POSITION_BITS);
+    }
+
+    /** Returns the key positions of the buckets in {@code input}. */
+    public static PositionRange computeKeyRange(InputRange input) {
+        long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();
+        return createRange(width * input.getFirstBucket(), width * input.getEndBucket());
+    }
+
+    /** Returns the part of {@code input} whose buckets can hold keys of {@code keyRange}. */
+    public static InputRange restrictBuckets(InputRange input, PositionRange keyRange) {
+        long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();
+        int endBucket =
+                Math.clamp(
+                        Math.ceilDiv(keyRange.getEnd(), width),
+                        input.getFirstBucket(),
+                        input.getEndBucket());
+        return input.toBuilder()
+                .setFirstBucket(
+                        Math.clamp(keyRange.getFirst() / width, input.getFirstBucket(), endBucket))
+                .setEndBucket(endBucket)
+                .build();
+    }
+}

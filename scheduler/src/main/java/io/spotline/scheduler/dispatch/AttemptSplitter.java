@@ -1,0 +1,344 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.SplitRequest;
+import io.spotline.scheduler.dispatch.SlotForecast.Slot;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.DivisionCost;
+import io.spotline.scheduler.policy.PiecePolicy;
+import io.spotline.scheduler.progress.Divisions;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.AttemptForecast;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Asks running attempts to release the end of their range: so that all slots finish together once
+ * no task waits, and so that a long task stores its progress as pieces.
+ */
+public final class AttemptSplitter {
+    /** A task is divided only if moving it would take less than this fraction of its time. */
+    private static final double MAX_MOVED_FRACTION = 0.5;
+
+    /** A released range takes at least this multiple of its setup time. */
+    private static final double MIN_PART_SETUP_FACTOR = 3;
+
+    private static final int MAX_PART_COUNT = 64;
+
+    /** A slot gets its next range this long before it is free, or this fraction of that range. */
+    private static final long MIN_LOOKAHEAD_MICROS = 50_000;
+
+    private static final double LOOKAHEAD_FRACTION = 1.0 / 16;
+    private static final long MIN_SCAN_INTERVAL_MICROS = 10_000;
+    private static final long MAX_SCAN_INTERVAL_MICROS = 250_000;
+
+    /** Bounds the leader's time for scans of a large fleet. */
+    private static final long SCAN_INTERVAL_MICROS_PER_SLOT = 20;
+
+    /** Slots are held for the reply to a split request for this long. */
+    private static final long RESERVATION_MICROS = 2_000_000;
+
+    /** Positions are counted only for a task that has shown to be slower than its reader. */
+    private static final long MIN_COUNT_AGE_MICROS = 100_000;
+
+    private static final double COUNT_AGE_MICROS_PER_BYTE = 0.1;
+
+    /** An attempt that is divisible, or may turn out to be once it has reported. */
+    private record Candidate(Attempt attempt, long remainingMicros) {}
+
+    private final Fleet fleet;
+    private final Divisions divisions;
+    private final CopyCostEstimator copyCosts;
+    private final PiecePolicy piecePolicy;
+    private final FailureHandler failures;
+    private final Outbox outbox;
+    private long nextScanMicros;
+    private CopyCostEstimator.CopyCost network;
+
+    public AttemptSplitter(
+            Fleet fleet,
+            Divisions divisions,
+            CopyCostEstimator copyCosts,
+            PiecePolicy piecePolicy,
+            FailureHandler failures,
+            Outbox outbox) {
+        this.fleet = fleet;
+        this.divisions = divisions;
+        this.copyCosts = copyCosts;
+        this.piecePolicy = piecePolicy;
+        this.failures = failures;
+        this.outbox = outbox;
+        network = copyCosts.estimateCost();
+    }
+
+    /** With {@code hasBacklog}, tasks wait for slots, so balancing would gain nothing. */
+    public void requestSplits(List<JobRun> jobs, boolean hasBacklog) {
+        long nowMicros = outbox.getNowMicros();
+        if (nowMicros < nextScanMicros) {
+            return;
+        }
+        network = copyCosts.estimateCost();
+        List<Candidate> rebuilds = new ArrayList<>();
+        List<Candidate> firstRuns = new ArrayList<>();
+        List<AttemptForecast> requests = new ArrayList<>();
+        for (JobRun job : jobs) {
+            for (StageRun stage : job.runningStages) {
+                if (stage.isDivisible()) {
+                    scanStage(
+                            stage,
+                            hasBacklog,
+                            stage.isCompleted() ? rebuilds : firstRuns,
+                            requests);
+                }
+            }
+        }
+        long intervalMicros = hasBacklog ? 4 * MIN_SCAN_INTERVAL_MICROS : MIN_SCAN_INTERVAL_MICROS;
+        if (rebuilds.size() + firstRuns.size() > 0) {
+            long[] busyMicros = listBusyMicros(jobs, requests);
+            // Other tasks wait for a rebuild, so it gets the free slots first.
+            long levelMicros = balanceAttempts(rebuilds, busyMicros);
+            long firstRunMicros = balanceAttempts(firstRuns, busyMicros);
+            intervalMicros =
+                    (long)
+                            (LOOKAHEAD_FRACTION
+                                    / 2
+                                    * (double) Math.min(levelMicros, firstRunMicros));
+        }
+        nextScanMicros =
+                nowMicros
+                        + Math.max(
+                                SCAN_INTERVAL_MICROS_PER_SLOT * fleet.getSlotCount(),
+                                Math.clamp(
+                                        intervalMicros,
+                                        MIN_SCAN_INTERVAL_MICROS,
+                                        MAX_SCAN_INTERVAL_MICROS));
+    }
+
+    private void scanStage(
+            StageRun stage,
+            boolean hasBacklog,
+            List<Candidate> candidates,
+            List<AttemptForecast> requests) {
+        long nowMicros = outbox.getNowMicros();
+        for (Attempt attempt : stage.attempts) {
+            AttemptForecast forecast = attempt.forecast;
+            if (forecast.requestMicros != 0) {
+                if (nowMicros - forecast.requestMicros < RESERVATION_MICROS) {
+                    requests.add(forecast);
+                }
+                continue;
+            }
+            if (!canSplit(attempt)) {
+                continue;
+            }
+            if (!forecast.isKnown()) {
+                boolean mayReport = requestCountIfDue(attempt, hasBacklog);
+                if (mayReport && !hasBacklog) {
+                    candidates.add(
+                            new Candidate(
+                                    attempt,
+                                    SlotForecast.estimateRemainingMicros(attempt, nowMicros)));
+                }
+            } else if (isWorthDividing(attempt) && forecast.endMicros > nowMicros) {
+                if (protectProgress(attempt)) {
+                    requests.add(forecast);
+                } else if (!hasBacklog) {
+                    candidates.add(new Candidate(attempt, forecast.endMicros - nowMicros));
+                }
+            }
+        }
+    }
+
+    private static boolean canSplit(Attempt attempt) {
+        Task task = attempt.task;
+        return !attempt.isBlocked
+                && !attempt.isAwaitingPieces
+                && !task.isIndivisible
+                && !(task.failures != null && task.failures.needsIsolation)
+                && !attempt.hasDuplicate()
+                && (task.stage.readsOnlyExtracts() || !task.stage.inputEdges.blocksTask(task));
+    }
+
+    /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
+    boolean isWorthDividing(Attempt attempt) {
+        return attempt.forecast.divisibleCount > 0
+                && DivisionCost.estimateCost(attempt.task, network).movedSeconds()
+                        < MAX_MOVED_FRACTION * attempt.task.estimateMicros() / 1e6;
+    }
+
+    /** Returns whether the attempt is about to report its progress. */
+    private boolean requestCountIfDue(Attempt attempt, boolean hasBacklog) {
+        Task task = attempt.task;
+        if (task.stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
+                || task.getPositionCount() > 0) {
+            return true;
+        }
+        double minAgeMicros =
+                Math.max(
+                        (double)
+                                (hasBacklog
+                                        ? PiecePolicy.MIN_PROTECTED_MICROS / 4
+                                        : MIN_COUNT_AGE_MICROS),
+                        COUNT_AGE_MICROS_PER_BYTE * task.stage.inputEdges.estimateTaskBytes(task));
+        if (attempt.hasStarted
+                && (!hasBacklog || task.stage.job.policy.makesCopies())
+                && outbox.getNowMicros() - attempt.progressMicros
+                        > Math.scalb(minAgeMicros, 2 * attempt.forecast.unansweredCount)) {
+            requestSplit(attempt, 1, 0, 0);
+        }
+        return attempt.forecast.unansweredCount == 0
+                && minAgeMicros < task.stage.results.forecastTaskMicros;
+    }
+
+    /** A head keeps its results in memory, so the rest of a long one moves to pieces. */
+    private boolean protectProgress(Attempt attempt) {
+        Task task = attempt.task;
+        long remainingMicros = attempt.forecast.endMicros - outbox.getNowMicros();
+        if (remainingMicros < PiecePolicy.MIN_PROTECTED_MICROS || attempt.pieceIntervalMicros > 0) {
+            return false;
+        }
+        PiecePolicy.Protection protection =
+                piecePolicy.chooseProtection(task, DivisionCost.estimateCost(task, network));
+        if (protection == null) {
+            return false;
+        }
+        divisions
+                .divideTask(task)
+                .protectPieces(protection.copyCount(), protection.intervalMicros());
+        requestSplit(attempt, 0, 1, remainingMicros);
+        return true;
+    }
+
+    /** Returns the ascending times until each slot is free, with the requested ranges on them. */
+    private long[] listBusyMicros(List<JobRun> jobs, List<AttemptForecast> requests) {
+        List<WorkerState> workers =
+                fleet.getWorkersByLoad().stream()
+                        .filter(
+                                worker ->
+                                        jobs.stream()
+                                                .allMatch(
+                                                        job ->
+                                                                job.runningStages.isEmpty()
+                                                                        || failures.acceptsJob(
+                                                                                worker, job)))
+                        .toList();
+        long[] busyMicros =
+                SlotForecast.listSlots(workers, outbox.getNowMicros()).stream()
+                        .mapToLong(Slot::busyMicros)
+                        .toArray();
+        int slotIndex = 0;
+        for (AttemptForecast request : requests) {
+            for (int count = 0;
+                    count < request.requestedCount && slotIndex < busyMicros.length;
+                    count++) {
+                busyMicros[slotIndex++] += request.requestedPartMicros;
+            }
+        }
+        Arrays.sort(busyMicros);
+        return busyMicros;
+    }
+
+    /**
+     * Splits the longest {@code candidates} for the slots that are about to be free, and updates
+     * {@code busyMicros}. Returns the time after which all could end together.
+     */
+    private long balanceAttempts(List<Candidate> candidates, long[] busyMicros) {
+        if (candidates.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        candidates.sort(Comparator.comparingLong(candidate -> -candidate.remainingMicros));
+        long levelMicros = computeLevelMicros(candidates, busyMicros);
+        long lookaheadMicros =
+                Math.max(MIN_LOOKAHEAD_MICROS, (long) (LOOKAHEAD_FRACTION * (double) levelMicros));
+        int freeCount = 0;
+        while (freeCount < busyMicros.length && busyMicros[freeCount] <= lookaheadMicros) {
+            freeCount++;
+        }
+        int slotIndex = 0;
+        for (Candidate candidate : candidates) {
+            if (slotIndex == freeCount || candidate.remainingMicros <= levelMicros) {
+                break;
+            }
+            Attempt attempt = candidate.attempt;
+            if (!attempt.forecast.isKnown() || attempt.forecast.requestMicros != 0) {
+                continue;
+            }
+            double setupMicros =
+                    1e6 * DivisionCost.estimateCost(attempt.task, network).setupSeconds();
+            double minPartMicros = MIN_PART_SETUP_FACTOR * setupMicros;
+            double startMicros = busyMicros[slotIndex] + setupMicros;
+            double roomMicros = Math.max(minPartMicros, levelMicros - startMicros);
+            double excessMicros =
+                    candidate.remainingMicros
+                            - Math.max((double) levelMicros, startMicros + minPartMicros);
+            if (excessMicros < minPartMicros) {
+                continue;
+            }
+            // Rounding down leaves an excess that is too small for a slot of its own.
+            int partCount =
+                    Math.clamp(
+                            Math.min(
+                                    attempt.forecast.divisibleCount,
+                                    (long) (excessMicros / roomMicros + 0.75)),
+                            1,
+                            Math.min(MAX_PART_COUNT, freeCount - slotIndex));
+            long partMicros = (long) Math.min(roomMicros, excessMicros / partCount);
+            requestSplit(
+                    attempt,
+                    1 - (double) partCount * partMicros / candidate.remainingMicros,
+                    partCount,
+                    partMicros);
+            for (int count = 0; count < partCount; count++) {
+                busyMicros[slotIndex++] += partMicros;
+            }
+        }
+        Arrays.sort(busyMicros);
+        return levelMicros;
+    }
+
+    /** Returns the time at which the candidates' work beyond it fills the slots' room before it. */
+    private static long computeLevelMicros(List<Candidate> candidates, long[] busyMicros) {
+        long lowMicros = 0;
+        long highMicros = candidates.getFirst().remainingMicros;
+        while (highMicros - lowMicros > 1 + highMicros / 256) {
+            long levelMicros = (lowMicros + highMicros) / 2;
+            long balanceMicros = 0;
+            for (int index = 0;
+                    index < candidates.size()
+                            && candidates.get(index).remainingMicros > levelMicros;
+                    index++) {
+                balanceMicros += candidates.get(index).remainingMicros - levelMicros;
+            }
+            for (int index = 0;
+                    index < busyMicros.length && busyMicros[index] < levelMicros;
+                    index++) {
+                balanceMicros -= levelMicros - busyMicros[index];
+            }
+            if (balanceMicros > 0) {
+                lowMicros = levelMicros;
+            } else {
+                highMicros = levelMicros;
+            }
+        }
+        return highMicros;
+    }
+
+    private void requestSplit(
+            Attempt attempt, double keptFraction, int partCount, long partMicros) {
+        attempt.forecast.recordRequest(partCount, partMicros, outbox.getNowMicros());
+        outbox.getMessage(attempt.worker)
+                .addSplits(
+                        SplitRequest.newBuilder()
+                                .setAttemptId(attempt.id)
+                                .setKeptFraction(keptFraction)
+                                .setPartCount(partCount));
+    }
+}

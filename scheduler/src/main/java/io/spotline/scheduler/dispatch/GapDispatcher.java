@@ -1,0 +1,100 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.dispatch.SlotForecast.Slot;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.progress.Divisions;
+import io.spotline.scheduler.state.Division;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Leases the gaps of divided tasks, each to the slot that is free first. They go before new tasks,
+ * because a head holds memory while it waits for them.
+ */
+public final class GapDispatcher {
+    private record TaskGap(Task task, Division.Gap gap) {}
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final Divisions divisions;
+    private final FailureHandler failures;
+    private final Outbox outbox;
+
+    public GapDispatcher(
+            Fleet fleet,
+            Attempts attempts,
+            Divisions divisions,
+            FailureHandler failures,
+            Outbox outbox) {
+        this.fleet = fleet;
+        this.attempts = attempts;
+        this.divisions = divisions;
+        this.failures = failures;
+        this.outbox = outbox;
+    }
+
+    /** Returns whether a gap that could run has found no worker with room. */
+    public boolean leaseGaps(List<JobRun> jobs) {
+        if (divisions.getGapsByTask().isEmpty()) {
+            return false;
+        }
+        if (fleet.getWorkersByLoad().isEmpty() || !hasRoom(fleet.getWorkersByLoad().first())) {
+            return true;
+        }
+        List<TaskGap> gaps = new ArrayList<>();
+        divisions
+                .getGapsByTask()
+                .forEach(
+                        (task, taskGaps) -> {
+                            boolean isBlocked = task.stage.inputEdges.blocksTask(task);
+                            for (Division.Gap gap : taskGaps) {
+                                if (!(isBlocked && task.needsInputs(gap.extracts()))
+                                        && jobs.contains(task.stage.job)) {
+                                    gaps.add(new TaskGap(task, gap));
+                                }
+                            }
+                        });
+        if (gaps.isEmpty()) {
+            return false;
+        }
+        gaps.sort(
+                Comparator.<TaskGap, Boolean>comparing(entry -> !entry.task.stage.isCompleted())
+                        .thenComparingLong(entry -> -entry.gap.estimatedMicros()));
+        List<WorkerState> workers =
+                fleet.getWorkersByLoad().stream().takeWhile(GapDispatcher::hasRoom).toList();
+        Deque<Slot> slots =
+                new ArrayDeque<>(SlotForecast.listSlots(workers, outbox.getNowMicros()));
+        for (TaskGap entry : gaps) {
+            leaseGap(entry.task, entry.gap, slots);
+        }
+        divisions.updateDivisions();
+        return slots.isEmpty();
+    }
+
+    private void leaseGap(Task task, Division.Gap gap, Deque<Slot> slots) {
+        for (Iterator<Slot> candidates = slots.iterator(); candidates.hasNext(); ) {
+            WorkerState worker = candidates.next().worker();
+            if (!hasRoom(worker)) {
+                candidates.remove();
+            } else if (failures.acceptsJob(worker, task.stage.job)
+                    && failures.acceptsRetry(worker, task)) {
+                candidates.remove();
+                attempts.leaseRange(task, worker, gap);
+                return;
+            }
+        }
+    }
+
+    private static boolean hasRoom(WorkerState worker) {
+        return worker.load < TaskDispatcher.getCapacity(worker, true);
+    }
+}

@@ -1,0 +1,80 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Predicts when each slot of some workers will have finished the attempts that it has now. */
+final class SlotForecast {
+    /** Stands for the time of a task of which nothing is known. */
+    private static final long UNKNOWN_MICROS = 1_000_000;
+
+    /** An attempt that outlasts its estimate is expected to take this fraction of it again. */
+    private static final double OVERRUN_FRACTION = 0.25;
+
+    /** A slot of {@code worker} that is free after {@code busyMicros}. */
+    record Slot(WorkerState worker, long busyMicros) {}
+
+    private SlotForecast() {}
+
+    /** Returns the slots of {@code workers}, the earliest first and otherwise in their order. */
+    static List<Slot> listSlots(Iterable<WorkerState> workers, long nowMicros) {
+        List<Slot> slots = new ArrayList<>();
+        for (WorkerState worker : workers) {
+            long[] busyMicros = new long[worker.slotCount];
+            for (boolean hasStarted : new boolean[] {true, false}) {
+                for (Attempt attempt : worker.attemptsById.values()) {
+                    if (!attempt.isBlocked && attempt.hasStarted == hasStarted) {
+                        busyMicros[findMinIndex(busyMicros)] +=
+                                estimateRemainingMicros(attempt, nowMicros);
+                    }
+                }
+            }
+            Arrays.stream(busyMicros).forEach(micros -> slots.add(new Slot(worker, micros)));
+        }
+        slots.sort(Comparator.comparingLong(Slot::busyMicros));
+        return slots;
+    }
+
+    private static int findMinIndex(long[] values) {
+        int minIndex = 0;
+        for (int index = 1; index < values.length; index++) {
+            minIndex = values[index] < values[minIndex] ? index : minIndex;
+        }
+        return minIndex;
+    }
+
+    /** Returns at least 1, which tells a busy slot from a free one. */
+    static long estimateRemainingMicros(Attempt attempt, long nowMicros) {
+        if (attempt.isAwaitingPieces) {
+            return 1 + nowMicros - attempt.progressMicros;
+        }
+        if (attempt.forecast.isKnown()) {
+            // A worker reports an overrun at once, so a long one means that it is silent.
+            return 1 + Math.abs(attempt.forecast.endMicros - nowMicros);
+        }
+        long expectedMicros = estimateTotalMicros(attempt);
+        long elapsedMicros = attempt.hasStarted ? nowMicros - attempt.progressMicros : 0;
+        return 1
+                + Math.max(
+                        expectedMicros - elapsedMicros,
+                        (long) (OVERRUN_FRACTION * (double) elapsedMicros));
+    }
+
+    private static long estimateTotalMicros(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        if (attempt.forecast.estimatedMicros > 0) {
+            return attempt.forecast.estimatedMicros;
+        }
+        if (stage.results.count > 0) {
+            return (long) stage.results.getMeanTaskMicros();
+        }
+        return stage.results.forecastTaskMicros > 0
+                ? (long) stage.results.forecastTaskMicros
+                : UNKNOWN_MICROS;
+    }
+}

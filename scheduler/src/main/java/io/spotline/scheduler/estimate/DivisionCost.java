@@ -1,0 +1,38 @@
+package io.spotline.scheduler.estimate;
+
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
+
+/**
+ * What it costs to move a part of one task to another worker.
+ *
+ * @param movedSeconds the CPU time of moving all of the task's input and output
+ * @param outputSeconds the CPU time of one copy of its output
+ * @param setupSeconds the time that each further attempt takes, whatever its range
+ */
+public record DivisionCost(double movedSeconds, double outputSeconds, double setupSeconds) {
+    /** A split, a lease and the fetch of a piece each take a round trip. */
+    private static final double ROUND_TRIPS_SECONDS = 0.025;
+
+    /** Extracting, encoding and decoding, which an undivided task does not need. */
+    private static final double CODEC_SECONDS_PER_BYTE = 5e-9;
+
+    public static DivisionCost estimateCost(Task task, CopyCostEstimator.CopyCost network) {
+        StageRun stage = task.stage;
+        double inputBytes = stage.inputEdges.estimateTaskBytes(task);
+        double outputBytes =
+                stage.results.count == 0
+                        ? inputBytes
+                        : (double) stage.results.rawBytes / stage.results.count;
+        double setupSeconds = ROUND_TRIPS_SECONDS;
+        if (stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_ORDINAL) {
+            // Each attempt fetches and scans the task's whole input.
+            setupSeconds += task.getRestartMicros() / 1e6 + inputBytes * network.secondsPerByte();
+        }
+        return new DivisionCost(
+                (inputBytes + outputBytes) * (network.secondsPerByte() + CODEC_SECONDS_PER_BYTE),
+                outputBytes * network.secondsPerByte(),
+                setupSeconds);
+    }
+}

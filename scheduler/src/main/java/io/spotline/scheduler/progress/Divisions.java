@@ -1,0 +1,222 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.AttemptSplit;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.ReleasedRange;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Division;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks the ranges and pieces of divided tasks, and sends each head its pieces. */
+public final class Divisions {
+    private final Set<Task> dividedTasks = new LinkedHashSet<>();
+    private final Map<Task, List<Division.Gap>> gapsByTask = new LinkedHashMap<>();
+    private final Lineage lineage;
+    private final Attempts attempts;
+    private final PartitionCatalog catalog;
+    private final Outbox outbox;
+
+    public Divisions(Lineage lineage, Attempts attempts, PartitionCatalog catalog, Outbox outbox) {
+        this.lineage = lineage;
+        this.attempts = attempts;
+        this.catalog = catalog;
+        this.outbox = outbox;
+    }
+
+    /** Returns the gaps as of the last {@link #updateDivisions}. */
+    public Map<Task, List<Division.Gap>> getGapsByTask() {
+        return gapsByTask;
+    }
+
+    /** Returns the division of {@code task}, which is created if needed. */
+    public Division divideTask(Task task) {
+        Division division = task.division;
+        if (division == null) {
+            division = new Division(task);
+            task.division = division;
+            dividedTasks.add(task);
+        }
+        lineage.markChanged(task.partition);
+        return division;
+    }
+
+    public void applyProgress(WorkerState worker, AttemptProgress progress) {
+        Attempt attempt = worker.attemptsById.get(progress.getAttemptId());
+        if (attempt != null) {
+            long nowMicros = outbox.getNowMicros();
+            attempt.forecast.recordProgress(progress, nowMicros);
+            attempt.task.recordMeasurement(attempt, progress, nowMicros);
+        }
+    }
+
+    /** The reply that has the extracts can follow the end of the attempt. */
+    public void applySplit(Task task, WorkerState worker, AttemptSplit split) {
+        Attempt attempt = worker.attemptsById.get(split.getAttemptId());
+        if (attempt != null) {
+            if (split.getRangesCount() > 0
+                    && attempts.lowerEnd(attempt, split.getRanges(0).getRange().getFirst())) {
+                JobReport.Builder counters = task.stage.job.counters;
+                counters.setSplitCount(counters.getSplitCount() + 1);
+                divideTask(task);
+            }
+            if (!split.getExtractsPending()) {
+                attempt.forecast.recordReply(split.hasProgress());
+            }
+            if (split.hasProgress()) {
+                applyProgress(worker, split.getProgress());
+            }
+        }
+        Division division = task.division;
+        for (ReleasedRange released : split.getRangesList()) {
+            List<Piece> extracts = new ArrayList<>();
+            for (PartitionInfo extract : released.getExtractsList()) {
+                Piece piece = storePiece(division, extract, worker);
+                if (piece != null) {
+                    extracts.add(piece);
+                }
+            }
+            if (division != null) {
+                division.addOffer(
+                        new Division.Offer(
+                                released.getRange(),
+                                released.getEstimatedMicros(),
+                                extracts,
+                                split.getExtractsPending() ? worker : null));
+                lineage.markChanged(task.partition);
+            }
+        }
+    }
+
+    /** Accepts an output piece that {@code worker} has computed or received, if it is of use. */
+    public void acceptPiece(Task task, PartitionInfo info, WorkerState worker) {
+        boolean isUseful =
+                info.hasPieceRange()
+                        && !task.isIndivisible
+                        && !task.partition.isAvailable()
+                        && !task.partition.isRestorable();
+        storePiece(isUseful ? divideTask(task) : null, info, worker);
+    }
+
+    private @Nullable Piece storePiece(
+            @Nullable Division division, PartitionInfo info, WorkerState worker) {
+        Piece piece = null;
+        if (division != null && !worker.isQuarantined) {
+            piece = division.findPiece(info.getKey().getPieceId());
+            if (piece == null && (piece = division.addPiece(info)) != null) {
+                piece.stage.job.addPieceMicros(piece.computeMicros);
+            }
+        }
+        if (piece == null) {
+            outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+        } else {
+            catalog.addHolder(piece, worker);
+        }
+        return piece;
+    }
+
+    /** Call when {@code head} has succeeded. Its result includes the time of its pieces. */
+    public void consumePieces(Attempt head) {
+        head.sentPieces.forEach(piece -> discardPiece(piece, false));
+    }
+
+    /** Makes {@code task} run as one attempt from now on. */
+    public void forbidDivision(Task task) {
+        task.isIndivisible = true;
+        task.attempts.forEach(attempts::cancelAttempt);
+        endDivision(task);
+    }
+
+    /** Brings gaps, demands and heads up to date. Also propagates the lineage's changes. */
+    public void updateDivisions() {
+        lineage.propagateChanges();
+        for (Task task; (task = lineage.takeChangedDivision()) != null; ) {
+            updateDivision(task);
+            lineage.propagateChanges();
+        }
+    }
+
+    private void updateDivision(Task task) {
+        Division division = task.division;
+        if (division == null) {
+            return;
+        }
+        if (!task.partition.mustBeComputed() || task.stage.job.isEnding) {
+            task.attempts.stream()
+                    .filter(Attempt::isPartial)
+                    .toList()
+                    .forEach(attempts::cancelAttempt);
+            endDivision(task);
+            return;
+        }
+        List.copyOf(division.getPieces()).stream()
+                .filter(piece -> !piece.isAvailable())
+                .forEach(piece -> discardPiece(piece, true));
+        task.attempts.stream()
+                .filter(attempt -> !attempt.hasFetchedInputs)
+                .filter(attempt -> !attempt.extracts.stream().allMatch(Piece::isCurrent))
+                .toList()
+                .forEach(attempts::cancelAttempt);
+        Division.Coverage coverage = division.computeCoverage();
+        coverage.unusedAttempts().forEach(attempts::cancelAttempt);
+        for (Attempt attempt : task.attempts) {
+            attempts.updatePieces(
+                    attempt, coverage.piecesByHead().getOrDefault(attempt, List.of()));
+        }
+        if (coverage.gaps().isEmpty()) {
+            gapsByTask.remove(task);
+        } else {
+            gapsByTask.put(task, coverage.gaps());
+        }
+        lineage.updateDemand(
+                task,
+                coverage.gaps().stream().anyMatch(gap -> task.needsInputs(gap.extracts()))
+                        || task.attempts.stream().anyMatch(Attempt::needsInputs));
+    }
+
+    private void endDivision(Task task) {
+        Division division = task.division;
+        if (division != null) {
+            List.copyOf(division.getPieces()).forEach(piece -> discardPiece(piece, true));
+            task.division = null;
+            dividedTasks.remove(task);
+            gapsByTask.remove(task);
+            lineage.markChanged(task.partition);
+        }
+    }
+
+    private void discardPiece(Piece piece, boolean isWasted) {
+        Division division = piece.task.division;
+        if (division != null && piece.isCurrent()) {
+            division.removePiece(piece);
+            piece.holders.forEach(holder -> catalog.deleteCopy(piece, holder));
+            JobRun job = piece.stage.job;
+            job.addPieceMicros(-piece.computeMicros);
+            job.addRecomputedMicros(isWasted ? piece.computeMicros : 0);
+        }
+    }
+
+    /** Call after a worker is gone: ranges whose extracts it was writing become gaps. */
+    public void reviewDivisions() {
+        dividedTasks.forEach(task -> lineage.markChanged(task.partition));
+    }
+
+    public void removeJob(JobRun job) {
+        dividedTasks.removeIf(task -> task.stage.job == job);
+        gapsByTask.keySet().removeIf(task -> task.stage.job == job);
+    }
+}

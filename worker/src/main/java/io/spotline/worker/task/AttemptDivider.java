@@ -1,0 +1,247 @@
+package io.spotline.worker.task;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.spotline.execution.task.PositionGate;
+import io.spotline.execution.task.PositionGate.Progress;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.AttemptSplit;
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.ReleasedRange;
+import io.spotline.protocol.message.SplitRequest;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.worker.concurrent.EventSink;
+import io.spotline.worker.concurrent.WorkerLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the progress of one attempt, and releases the end of its range when the leader asks for
+ * that. Confined to the worker loop.
+ */
+final class AttemptDivider {
+    private static final long MIN_REPORT_INTERVAL_NANOS = 50_000_000;
+    private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
+    private static final long MAX_REPORT_INTERVAL_NANOS = 5_000_000_000L;
+
+    /** Behind a key that takes long, the other keys are assumed to take this multiple together. */
+    private static final int STALLED_KEY_FACTOR = 4;
+
+    private final WorkerLoop loop;
+    private final EventSink events;
+    private final TaskSpec spec;
+    private final PositionGate gate;
+    private final InputScanner scanner;
+    private final boolean isKeyed;
+    private @Nullable RateEstimator rate;
+    private long startNanos;
+    private boolean isStopped;
+    private boolean isCounting;
+
+    /** The end of the task's positions, or 0 until they have been counted. */
+    private long positionCount;
+
+    private long restartMicros;
+
+    /** The positions from the current item to the end, and the time that they need. */
+    private record Remainder(long first, long end, double nanos, long stallNanos) {
+        long getPositionAt(double fraction) {
+            return first + Math.round(fraction * (double) (end - first));
+        }
+    }
+
+    AttemptDivider(
+            WorkerLoop loop,
+            EventSink events,
+            TaskSpec spec,
+            Stage stage,
+            PositionGate gate,
+            InputScanner scanner) {
+        this.loop = loop;
+        this.events = events;
+        this.spec = spec;
+        this.gate = gate;
+        this.scanner = scanner;
+        isKeyed = stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY;
+        positionCount =
+                isKeyed
+                        ? Positions.computeKeyRange(spec.getInputs(0)).getEnd()
+                        : spec.getPositionCount();
+    }
+
+    /** Call when the attempt has taken a slot. */
+    void startReports() {
+        startNanos = System.nanoTime();
+        loop.scheduleAction(Duration.ofNanos(MIN_REPORT_INTERVAL_NANOS), this::reportPeriodically);
+        if (spec.getPieceIntervalMicros() > 0) {
+            scheduleBoundary();
+        }
+    }
+
+    /** Call when the attempt has finished its own range, or has ended. */
+    void stopReports() {
+        isStopped = true;
+    }
+
+    private void scheduleBoundary() {
+        loop.scheduleAction(
+                Duration.ofNanos(1000 * spec.getPieceIntervalMicros()),
+                () -> {
+                    if (!isStopped) {
+                        gate.requestBoundary();
+                        scheduleBoundary();
+                    }
+                });
+    }
+
+    private void reportPeriodically() {
+        if (isStopped) {
+            return;
+        }
+        Remainder remainder = estimateRemainder();
+        long ageNanos = System.nanoTime() - startNanos;
+        double delayNanos = (double) Math.min(ageNanos, REPORT_INTERVAL_NANOS);
+        if (remainder != null) {
+            events.reportEvent(WorkerEvent.newBuilder().setProgress(describeProgress(remainder)));
+            // The leader hears at once of an attempt that outlasts its estimate.
+            delayNanos =
+                    Math.min(
+                            (double) ageNanos,
+                            Math.max(REPORT_INTERVAL_NANOS, remainder.nanos / 4));
+            delayNanos = Math.min(delayNanos, remainder.nanos + MIN_REPORT_INTERVAL_NANOS);
+        }
+        loop.scheduleAction(
+                Duration.ofNanos(
+                        Math.clamp(
+                                (long) delayNanos,
+                                MIN_REPORT_INTERVAL_NANOS,
+                                MAX_REPORT_INTERVAL_NANOS)),
+                this::reportPeriodically);
+    }
+
+    /** Returns null before the first item, and while the positions have not been counted. */
+    private @Nullable Remainder estimateRemainder() {
+        if (rate == null) {
+            Progress start = gate.getStart();
+            if (start.position() < 0) {
+                return null;
+            }
+            rate = new RateEstimator(start);
+        }
+        Progress now = gate.getProgress();
+        long end = Math.min(gate.getEndPosition(), positionCount);
+        if (now.position() >= end && positionCount > 0) {
+            return new Remainder(end, end, 0, 0);
+        }
+        double nanosPerPosition = rate.addSample(now);
+        if (positionCount == 0) {
+            return null;
+        }
+        double nanos = nanosPerPosition * (end - now.position() - 0.5);
+        long stallNanos = rate.measureStallNanos(now);
+        return new Remainder(
+                now.position(),
+                end,
+                isKeyed && stallNanos > 0
+                        ? Math.min(nanos, STALLED_KEY_FACTOR * (double) stallNanos)
+                        : nanos,
+                stallNanos);
+    }
+
+    private AttemptProgress describeProgress(Remainder remainder) {
+        return AttemptProgress.newBuilder()
+                .setAttemptId(spec.getAttemptId())
+                .setRemainingMicros(NANOSECONDS.toMicros((long) remainder.nanos))
+                .setDivisibleCount(Math.max(0, remainder.end - remainder.first - 1))
+                .setPositionCount(isKeyed ? 0 : positionCount)
+                .setRestartMicros(restartMicros)
+                .setStalledMicros(NANOSECONDS.toMicros(remainder.stallNanos))
+                .build();
+    }
+
+    /** Replies with one {@link AttemptSplit}, unless the attempt ends first. */
+    void splitRange(SplitRequest request) {
+        Remainder remainder = isStopped ? null : estimateRemainder();
+        if (remainder == null && positionCount == 0 && !isStopped && !isCounting && rate != null) {
+            countPositions();
+            return;
+        }
+        List<ReleasedRange> ranges = new ArrayList<>();
+        if (remainder != null && remainder.end - remainder.first > 1) {
+            ranges = releaseRanges(remainder, request);
+        }
+        if (isKeyed && !ranges.isEmpty()) {
+            // The leader must know the new end before a result that shows it.
+            reportSplit(ranges, false);
+            scanner.extractInputs(ranges, extracted -> reportSplit(extracted, true));
+        } else {
+            reportSplit(ranges, true);
+        }
+    }
+
+    private void countPositions() {
+        isCounting = true;
+        long countStartNanos = System.nanoTime();
+        scanner.countPositions(
+                countStartNanos - startNanos,
+                count -> {
+                    isCounting = false;
+                    positionCount = count;
+                    restartMicros = NANOSECONDS.toMicros(System.nanoTime() - countStartNanos);
+                    reportSplit(List.of(), true);
+                });
+    }
+
+    private List<ReleasedRange> releaseRanges(Remainder remainder, SplitRequest request) {
+        // The current item of a stalled attempt is already more than its fraction.
+        boolean isStalled =
+                (double) remainder.stallNanos > request.getKeptFraction() * remainder.nanos;
+        long requestedEnd = remainder.getPositionAt(isStalled ? 0 : request.getKeptFraction());
+        PositionRange released = gate.lowerEnd(Math.min(requestedEnd, remainder.end - 1));
+        List<ReleasedRange> ranges = new ArrayList<>();
+        if (released.getFirst() == released.getEnd()) {
+            return ranges;
+        }
+        long width = Math.max(1, remainder.end - released.getFirst());
+        int partCount = Math.clamp(width, 1, Math.max(1, request.getPartCount()));
+        double partNanos =
+                remainder.nanos
+                        * (double) width
+                        / partCount
+                        / (double) (remainder.end - remainder.first);
+        for (int index = 0; index < partCount; index++) {
+            long end =
+                    index + 1 < partCount
+                            ? released.getFirst() + width * (index + 1) / partCount
+                            : released.getEnd();
+            ranges.add(
+                    ReleasedRange.newBuilder()
+                            .setRange(
+                                    Positions.createRange(
+                                            released.getFirst() + width * index / partCount, end))
+                            .setEstimatedMicros(NANOSECONDS.toMicros((long) partNanos))
+                            .build());
+        }
+        return ranges;
+    }
+
+    private void reportSplit(List<ReleasedRange> ranges, boolean isFinal) {
+        AttemptSplit.Builder split =
+                AttemptSplit.newBuilder()
+                        .setAttemptId(spec.getAttemptId())
+                        .setKey(spec.getKey())
+                        .addAllRanges(ranges)
+                        .setExtractsPending(!isFinal);
+        Remainder remainder = isStopped ? null : estimateRemainder();
+        if (remainder != null) {
+            split.setProgress(describeProgress(remainder));
+        }
+        events.reportEvent(WorkerEvent.newBuilder().setSplit(split));
+    }
+}

@@ -1,0 +1,169 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.LoadedJob;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.ReleasedRange;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.shuffle.InputFetch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the input of a running attempt a second time, beside its slot, to prepare a split. Confined
+ * to the worker loop.
+ */
+final class InputScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(InputScanner.class);
+
+    /** Each attempt repeats the work of a count, so a task with a slow count is not divided. */
+    private static final double MAX_COUNT_AGE_FRACTION = 0.25;
+
+    private static final Duration MIN_COUNT_TIMEOUT = Duration.ofMillis(500);
+
+    private final TaskServices services;
+    private final PartitionStore partitions;
+    private final WorkerJob job;
+    private final TaskSpec spec;
+    private final LoadedJob code;
+    private final List<InputFetch> fetches;
+
+    @FunctionalInterface
+    private interface Scan<T> {
+        Outcome.Step<T> createStep(AttemptEnvironment environment);
+    }
+
+    /** {@code fetches} is a live view, which is complete until the attempt has left its range. */
+    InputScanner(
+            TaskServices services,
+            WorkerJob job,
+            TaskSpec spec,
+            LoadedJob code,
+            List<InputFetch> fetches) {
+        this.services = services;
+        this.job = job;
+        this.spec = spec;
+        this.code = code;
+        this.fetches = fetches;
+        partitions = services.fetchContext().partitions();
+    }
+
+    /** Passes the task's number of positions to {@code listener}, or 0 if the count fails. */
+    void countPositions(long attemptAgeNanos, LongConsumer listener) {
+        Cancellation timeout = new Cancellation();
+        long timeoutNanos = (long) (MAX_COUNT_AGE_FRACTION * (double) attemptAgeNanos);
+        services.getLoop()
+                .scheduleAction(
+                        Duration.ofNanos(Math.max(MIN_COUNT_TIMEOUT.toNanos(), timeoutNanos)),
+                        timeout::requestCancellation);
+        this.<Long>runScan(
+                timeout,
+                environment ->
+                        () -> environment.runStep(() -> code.countPositions(spec, environment)),
+                outcome ->
+                        listener.accept(
+                                outcome instanceof Outcome.Succeeded<Long>(Long count)
+                                        ? count
+                                        : 0));
+    }
+
+    /** Passes {@code ranges} to {@code listener}: with their extracts, unless that fails. */
+    void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener) {
+        List<PositionRange> positions = ranges.stream().map(ReleasedRange::getRange).toList();
+        List<Path> files = new ArrayList<>();
+        for (int count = job.countShuffleInputs(spec) * ranges.size(); count > 0; count--) {
+            files.add(partitions.allocateFile(PartitionId.fromKey(spec.getKey())));
+        }
+        this.<List<PartitionInfo>>runScan(
+                new Cancellation(),
+                environment ->
+                        () ->
+                                environment.runStep(
+                                        () ->
+                                                code.extractInputs(
+                                                        spec, environment, positions, files)),
+                outcome -> {
+                    List<ReleasedRange> result = ranges;
+                    if (outcome instanceof Outcome.Succeeded<List<PartitionInfo>>(var extracts)
+                            && !job.isEnded()) {
+                        result = storeExtracts(ranges, extracts, files);
+                    } else {
+                        deleteFiles(files);
+                    }
+                    listener.accept(result);
+                });
+    }
+
+    private List<ReleasedRange> storeExtracts(
+            List<ReleasedRange> ranges, List<PartitionInfo> extracts, List<Path> files) {
+        List<ReleasedRange.Builder> results =
+                ranges.stream().map(ReleasedRange::toBuilder).toList();
+        List<PartitionId> storedIds = new ArrayList<>();
+        try {
+            for (int index = 0; index < extracts.size(); index++) {
+                PartitionInfo extract =
+                        partitions.addPiece(spec.getKey(), extracts.get(index), files.get(index));
+                storedIds.add(PartitionId.fromKey(extract.getKey()));
+                results.get(index % ranges.size()).addExtracts(extract);
+            }
+            return results.stream().map(ReleasedRange.Builder::build).toList();
+        } catch (IOException e) {
+            LOG.info(
+                    "Cannot store the extracts of {}: {}",
+                    PartitionId.fromKey(spec.getKey()),
+                    e.getMessage());
+            partitions.deletePartitions(storedIds);
+            deleteFiles(files.subList(storedIds.size(), files.size()));
+            return ranges;
+        }
+    }
+
+    private void deleteFiles(List<Path> files) {
+        services.getLoop().runBlocking(() -> files.forEach(DataDirectory::deleteTree));
+    }
+
+    private <T> void runScan(
+            Cancellation cancellation, Scan<T> scan, Consumer<Outcome<T>> listener) {
+        List<InputFetch> retained = fetches.stream().map(InputFetch::retainFetch).toList();
+        job.addAttempt();
+        SourceInput source =
+                new SourceInput(
+                        services.store(),
+                        services.fetchContext().memory(),
+                        job.getSourceReads(),
+                        spec.getSplitsList(),
+                        /* maxPrefetchBytes= */ 0);
+        AttemptEnvironment environment =
+                new AttemptEnvironment(
+                        services,
+                        retained.stream().map(InputFetch::getSegments).toList(),
+                        source,
+                        partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
+                        cancellation,
+                        null);
+        job.getThreads()
+                .startAction(
+                        () -> {
+                            Outcome<T> outcome =
+                                    Outcome.captureOutcome(scan.createStep(environment));
+                            services.getLoop()
+                                    .postAction(
+                                            () -> {
+                                                retained.forEach(InputFetch::releaseFetch);
+                                                listener.accept(outcome);
+                                                job.removeAttempt();
+                                            });
+                        });
+    }
+}

@@ -1,0 +1,192 @@
+package io.spotline.worker.task;
+
+import io.spotline.execution.RangeEnvironment;
+import io.spotline.execution.task.PositionGate;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.worker.concurrent.EventSink;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.InputFetch;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the pieces that one attempt writes or, for a head, fetches those that follow its range.
+ * The {@link RangeEnvironment} methods run in the slot, and the others on the worker loop.
+ */
+final class PieceExchange implements RangeEnvironment {
+    private final FetchContext context;
+    private final EventSink events;
+    private final WorkerJob job;
+    private final TaskSpec spec;
+    private final Path outputFile;
+    private final SourceInput source;
+    private final PositionGate gate;
+    private final Listener listener;
+    private final CompletableFuture<List<MemorySegment>> pieces = new CompletableFuture<>();
+    private @Nullable InputFetch fetch;
+    private long pieceMicros;
+    private long firstUnstoredPosition;
+
+    /** Slot time that is not the final result's: of stored pieces, and of the wait for pieces. */
+    private volatile long excludedNanos;
+
+    private long pieceStartNanos;
+    private volatile long waitStartNanos;
+
+    /** Called on the worker loop. */
+    interface Listener {
+        /** The attempt no longer needs its slot or its main inputs. */
+        void startWaiting();
+
+        void abortAttempt(IOException cause);
+    }
+
+    PieceExchange(
+            FetchContext context,
+            EventSink events,
+            WorkerJob job,
+            TaskSpec spec,
+            Path outputFile,
+            SourceInput source,
+            Listener listener) {
+        this.context = context;
+        this.events = events;
+        this.job = job;
+        this.spec = spec;
+        this.outputFile = outputFile;
+        this.source = source;
+        this.listener = listener;
+        gate = new PositionGate(spec.hasRange() ? spec.getRange() : Positions.WHOLE_TASK);
+    }
+
+    @Override
+    public PositionGate getGate() {
+        return gate;
+    }
+
+    /** Call in the slot, before the task's code. */
+    void startTimer() {
+        pieceStartNanos = System.nanoTime();
+    }
+
+    @Override
+    public void storePiece(PartitionInfo info) throws IOException {
+        // A format can hide a failed read, after which the positions are not those of the task.
+        source.throwFailure();
+        PartitionStore partitions = context.partitions();
+        Path file =
+                Files.move(outputFile, partitions.allocateFile(PartitionId.fromKey(spec.getKey())));
+        long nanos = System.nanoTime() - pieceStartNanos;
+        pieceStartNanos += nanos;
+        excludeNanos(nanos);
+        PartitionInfo piece =
+                info.toBuilder().setComputeMicros(TimeUnit.NANOSECONDS.toMicros(nanos)).build();
+        context.loop().postAction(() -> reportPiece(piece, file));
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the slot's thread writes.
+    private void excludeNanos(long nanos) {
+        excludedNanos += nanos;
+    }
+
+    private void reportPiece(PartitionInfo piece, Path file) {
+        try {
+            PartitionInfo stored = context.partitions().addPiece(spec.getKey(), piece, file);
+            if (job.isEnded()) {
+                context.partitions()
+                        .deletePartitions(List.of(PartitionId.fromKey(stored.getKey())));
+            }
+            WorkerEvent.Builder event = WorkerEvent.newBuilder();
+            event.getPieceStoredBuilder().setAttemptId(spec.getAttemptId()).setPiece(stored);
+            events.reportEvent(event);
+            firstUnstoredPosition = piece.getPieceRange().getEnd();
+        } catch (IOException e) {
+            listener.abortAttempt(e);
+        }
+    }
+
+    /** Returns the positions that the attempt has yet to store or to finish. */
+    PositionRange getOpenRange() {
+        return Positions.createRange(
+                Math.max(spec.getRange().getFirst(), firstUnstoredPosition), gate.getEndPosition());
+    }
+
+    @Override
+    public List<MemorySegment> awaitPieces() throws IOException {
+        waitStartNanos = System.nanoTime();
+        context.loop().postAction(listener::startWaiting);
+        try {
+            return pieces.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException(e.toString());
+        } finally {
+            excludeNanos(System.nanoTime() - waitStartNanos);
+            waitStartNanos = 0;
+        }
+    }
+
+    /** Replaces an unfinished fetch, because a holder of its pieces is gone. */
+    void fetchPieces(AttemptPieces message) {
+        if (pieces.isDone()) {
+            return;
+        }
+        releasePieces();
+        InputFetch newFetch =
+                job.fetchPieces(
+                        spec.getKey(),
+                        message.getPieces(),
+                        InputRange.newBuilder().setEndBucket(1).build());
+        fetch = newFetch;
+        pieceMicros = message.getComputeMicros();
+        newFetch.addCompletionListener(
+                () -> {
+                    IOException failure = newFetch.getFailure();
+                    if (failure == null) {
+                        pieces.complete(newFetch.getSegments());
+                    } else {
+                        pieces.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    void cancelWait() {
+        pieces.completeExceptionally(new InterruptedIOException("the attempt was cancelled"));
+    }
+
+    /** Returns the part of the time since the slot's start that no result of the attempt counts. */
+    long getExcludedMicros() {
+        long waitNanos = waitStartNanos == 0 ? 0 : System.nanoTime() - waitStartNanos;
+        return TimeUnit.NANOSECONDS.toMicros(excludedNanos + waitNanos);
+    }
+
+    /** Returns the slot time of the fetched pieces. */
+    long getPieceMicros() {
+        return pieceMicros;
+    }
+
+    /** Call once the slot no longer reads the pieces. */
+    void releasePieces() {
+        if (fetch != null) {
+            fetch.releaseFetch();
+            fetch = null;
+        }
+    }
+}
