@@ -44,7 +44,11 @@ def parse_options() -> argparse.Namespace:
         help="the position among the machines of this role",
     )
     add("--host", help="the address of this worker")
-    add("--store", required=True, help="the address of the store machine")
+    add(
+        "--stores",
+        required=True,
+        help="HOST,...: must stay the same while the input is in use",
+    )
     add("--coordinators", required=True, help="HOST,...")
     add("--workers", required=True, type=int, help="the number of worker machines")
     add("--installation", required=True, type=Path, help="has bin/spotline and lib/")
@@ -135,7 +139,10 @@ class Machine:
         self.run_directory = options.work_directory / options.name / self.process_name
         self.run_directory.mkdir(parents=True, exist_ok=True)
         options.results_directory.mkdir(parents=True, exist_ok=True)
-        self.endpoint = f"http://{options.store}:{options.base_port}"
+        self.endpoints = [
+            f"http://{host}:{options.base_port + index}"
+            for index, host in enumerate(options.stores.split(","))
+        ]
         self.slot_count: int = options.workers * options.cores
         self.hash_chain_arguments = {
             "rows": HASH_CHAIN_ROWS_PER_SLOT * self.slot_count,
@@ -156,7 +163,7 @@ class Machine:
         ]
         token = (options.credentials / "api-token").read_bytes()
         os.environ.update(
-            AWS_ENDPOINT_URL_S3=self.endpoint,
+            SPOTLINE_S3_SHARDS=",".join(self.endpoints),
             AWS_ACCESS_KEY_ID="spotline",
             AWS_SECRET_ACCESS_KEY=hashlib.sha256(b"store" + token).hexdigest(),
             AWS_REGION="us-east-1",
@@ -166,15 +173,17 @@ class Machine:
             wall_seconds = self.wait_for_time("wall", 0.5, 15, options.time_scale_from)
             options.time_scale = FULL_SIZE_SECONDS / wall_seconds
 
-    def request_object(self, key: str, content: str | None = None) -> str | None:
-        """Reads an object, or writes `content` to it. Returns None on failure."""
+    def request_object(
+        self, endpoint: str, key: str, content: str | None = None
+    ) -> str | None:
+        """Reads an object of one shard, or writes `content` to it. Returns None on failure."""
         command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "60"]
         command += ["--config", "-", "--aws-sigv4", "aws:amz:us-east-1:s3"]
         command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         if content is not None:
             command += ["--request", "PUT", "--data-binary", content, "--retry", "5"]
         result = subprocess.run(
-            [*command, f"{self.endpoint}/{BUCKET}/{key}"],
+            [*command, f"{endpoint}/{BUCKET}/{key}"],
             input=f"user = spotline:{os.environ['AWS_SECRET_ACCESS_KEY']}",
             capture_output=True,
             text=True,
@@ -182,10 +191,18 @@ class Machine:
         )
         return result.stdout if result.returncode == 0 else None
 
+    def find_object(self, key: str) -> str | None:
+        """Reads an object from the shard that has it. Returns None on failure."""
+        for endpoint in self.endpoints:
+            if (content := self.request_object(endpoint, key)) is not None:
+                return content
+        return None
+
     def publish_time(self, event: str, seconds: float) -> None:
         key = f"{self.options.name}/{event}"
-        if self.request_object(key, str(seconds)) is None:
-            print(f"cannot write {key} to {self.endpoint}", file=sys.stderr)
+        for endpoint in self.endpoints:
+            if self.request_object(endpoint, key, str(seconds)) is None:
+                print(f"cannot write {key} to {endpoint}", file=sys.stderr)
 
     def wait_for_time(
         self,
@@ -194,10 +211,11 @@ class Machine:
         timeout_seconds: float,
         run_name: str = "",
     ) -> float:
+        endpoint = self.endpoints[self.options.index % len(self.endpoints)]
         key = f"{run_name or self.options.name}/{event}"
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
-            if content := self.request_object(key):
+            if content := self.request_object(endpoint, key):
                 return float(content)
             time.sleep(interval_seconds)
         raise TimeoutError(f"no {event} time within timeout_seconds={timeout_seconds}")
@@ -223,7 +241,7 @@ class Machine:
         )
 
     def compute_store_cap(self) -> float:
-        """Returns the MB/s for checkpoints and output, or 0 for no cap."""
+        """Returns the MB/s of all shards for checkpoints and output, or 0 for no cap."""
         if self.options.job == "hash-chain":
             time_factor = float(self.options.time_scale) / HASH_CHAIN_TIME_SCALE
             return HASH_CHAIN_STORE_MB_PER_SLOT_SECOND * self.slot_count * time_factor
@@ -231,7 +249,7 @@ class Machine:
         return float(2000 * data_scale * (self.options.time_scale or 0))
 
     def run_store(self) -> None:
-        """Replaces the store with one that has the run's caps, and leaves it running."""
+        """Replaces this machine's shard with one that has the run's caps, and leaves it running."""
         options = self.options
         data_directory = options.work_directory / self.process_name
         pid_file = data_directory.with_suffix(".pid")
@@ -241,11 +259,11 @@ class Machine:
                 os.kill(pid, signal.SIGKILL)
                 time.sleep(0.2)
         command = [self.launcher, "store", f"--data-directory={data_directory}"]
-        command += [f"--host={options.store}"]
-        command += [f"--port={options.base_port}"]
+        command += [f"--host={options.stores.split(',')[options.index]}"]
+        command += [f"--port={options.base_port + options.index}"]
         command += [f"--bucket={BUCKET}", f"--bucket={INPUT_BUCKET}"]
         if options.time_scale:
-            cap_mb_per_second = self.compute_store_cap()
+            cap_mb_per_second = self.compute_store_cap() / len(self.endpoints)
             command += [f"--bandwidth={cap_mb_per_second}"]
             command += [f"--bandwidth={INPUT_BUCKET}={10 * cap_mb_per_second}"]
             command += [f"--latency={0.1 / options.time_scale:.6f}"]
@@ -331,7 +349,7 @@ class Machine:
 
     def list_output_files(self) -> list[dict[str, Any]]:
         """Returns the manifest entry of every committed part file."""
-        manifest = self.request_object(f"{self.options.name}/output/_manifest.json")
+        manifest = self.find_object(f"{self.options.name}/output/_manifest.json")
         return list(json.loads(manifest)["files"]) if manifest else []
 
     def check_hash_chain_output(self, paths: list[str]) -> bool:
@@ -347,7 +365,7 @@ class Machine:
         ]
         with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as checker:
             for path in paths:
-                content = self.request_object(f"{self.options.name}/output/{path}")
+                content = self.find_object(f"{self.options.name}/output/{path}")
                 if content is None:
                     raise OSError(f"cannot read path={path} of the output")
                 print(content, end="", file=checker.stdin)

@@ -14,8 +14,9 @@ public final class ObjectStores {
     /**
      * Returns a store that takes its S3 settings from the standard AWS configuration. The variable
      * {@code SPOTLINE_S3_SHARDS}, a comma-separated list of endpoint URLs, replaces its endpoint.
-     * That multiplies the bandwidth of a server that runs on one machine, such as the stand-in
-     * store, and is unset by default because S3 scales by itself. See journal/scale.md.
+     * That multiplies the disk and bandwidth of the stand-in store, which runs on one machine: the
+     * fleet benchmark needs it for an input of 144 GB on machines with 32 GB of disk. It is unset
+     * by default because S3 scales by itself. See journal/scale.md.
      */
     public static ObjectStore createDefault() {
         String endpoints = System.getenv().getOrDefault("SPOTLINE_S3_SHARDS", "");
