@@ -200,6 +200,7 @@ public final class Attempts {
                     .addAttemptPieces(
                             AttemptPieces.newBuilder()
                                     .setAttemptId(head.id)
+                                    .setFirstPosition(head.range.getEnd())
                                     .setPieces(LocationPublisher.describePieces(pieces))
                                     .setComputeMicros(
                                             pieces.stream()

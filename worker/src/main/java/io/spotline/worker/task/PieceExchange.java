@@ -41,6 +41,11 @@ final class PieceExchange implements RangeEnvironment {
     private final CompletableFuture<List<MemorySegment>> pieces = new CompletableFuture<>();
     private @Nullable InputFetch fetch;
     private long pieceMicros;
+
+    /** Where the pieces of {@link #fetch} start; -1 until it has ended. */
+    private long fetchedPosition = -1;
+
+    private boolean isWaiting;
     private long firstUnstoredPosition;
 
     /** Slot time that is not the final result's: of stored pieces, and of the wait for pieces. */
@@ -130,7 +135,13 @@ final class PieceExchange implements RangeEnvironment {
     @Override
     public List<MemorySegment> awaitPieces() throws IOException {
         waitStartNanos = System.nanoTime();
-        context.loop().postAction(listener::startWaiting);
+        context.loop()
+                .postAction(
+                        () -> {
+                            isWaiting = true;
+                            listener.startWaiting();
+                            deliverPieces();
+                        });
         try {
             return pieces.get();
         } catch (ExecutionException e) {
@@ -143,7 +154,7 @@ final class PieceExchange implements RangeEnvironment {
         }
     }
 
-    /** Replaces an unfinished fetch, because a holder of its pieces is gone. */
+    /** Replaces an earlier fetch, because a holder is gone or the head's range has shrunk. */
     void fetchPieces(AttemptPieces message) {
         if (pieces.isDone()) {
             return;
@@ -155,16 +166,28 @@ final class PieceExchange implements RangeEnvironment {
                         message.getPieces(),
                         InputRange.newBuilder().setEndBucket(1).build());
         fetch = newFetch;
+        fetchedPosition = -1;
         pieceMicros = message.getComputeMicros();
         newFetch.addCompletionListener(
                 () -> {
-                    IOException failure = newFetch.getFailure();
-                    if (failure == null) {
-                        pieces.complete(newFetch.getSegments());
-                    } else {
-                        pieces.completeExceptionally(failure);
+                    if (newFetch.equals(fetch)) {
+                        fetchedPosition = message.getFirstPosition();
+                        deliverPieces();
                     }
                 });
+    }
+
+    /** The end of the head's range is final only once it waits. */
+    private void deliverPieces() {
+        if (fetch == null || !isWaiting || fetchedPosition != gate.getEndPosition()) {
+            return;
+        }
+        IOException failure = fetch.getFailure();
+        if (failure == null) {
+            pieces.complete(fetch.getSegments());
+        } else {
+            pieces.completeExceptionally(failure);
+        }
     }
 
     void cancelWait() {
