@@ -1,7 +1,11 @@
 package io.spotline.protocol;
 
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.TaskSpec;
 
 /** Positions within a task; see {@link io.spotline.protocol.message.DivisionKind}. */
 public final class Positions {
@@ -27,6 +31,21 @@ public final class Positions {
     public static PositionRange computeKeyRange(InputRange input) {
         long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();
         return createRange(width * input.getFirstBucket(), width * input.getEndBucket());
+    }
+
+    /** Returns {@code spec} with only the buckets that can hold the keys of its range. */
+    public static TaskSpec restrictInputs(TaskSpec spec, Stage stage) {
+        if (!spec.hasRange() || stage.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY) {
+            return spec;
+        }
+        TaskSpec.Builder restricted = spec.toBuilder();
+        for (int index = 0; index < stage.getInputsCount(); index++) {
+            if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+                restricted.setInputs(
+                        index, restrictBuckets(spec.getInputs(index), spec.getRange()));
+            }
+        }
+        return restricted.build();
     }
 
     /** Returns the part of {@code input} whose buckets can hold keys of {@code keyRange}. */

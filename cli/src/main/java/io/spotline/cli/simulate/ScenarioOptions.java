@@ -164,6 +164,9 @@ final class ScenarioOptions {
                     "Keeps only as many of --workers as the leader can use. New ones arrive after 90 to 240 s.")
     private boolean autoscales;
 
+    @Option(names = "--no-division", description = "Runs each task as one attempt, for comparison.")
+    private boolean disablesDivision;
+
     Scenario createBaseline(boolean isShared) throws IOException {
         NetworkProfile network = networkOptions.createProfile();
         JobProfile job =
@@ -211,7 +214,7 @@ final class ScenarioOptions {
                                 : toSeconds(electionDelay),
                         CONTROL.registrationGraceSeconds());
         return Scenario.createBaseline(
-                job.scaleData(dataScale),
+                (disablesDivision ? job.removeDivision() : job).scaleData(dataScale),
                 fleet,
                 store,
                 control,

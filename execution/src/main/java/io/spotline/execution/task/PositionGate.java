@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  * {@link #admitPosition} for each item, with ascending positions. Any other thread can lower the
  * range's end meanwhile, without waiting for the current item.
  */
-public final class PositionGate {
+public final class PositionGate implements AdjustableRange {
     private static final VarHandle POSITION;
 
     static {
@@ -42,9 +42,6 @@ public final class PositionGate {
     private boolean isClosed;
     private boolean isBoundaryRequested;
     private Progress start = new Progress(0, -1);
-
-    /** The position of the current item at {@code nanos}. */
-    public record Progress(long nanos, long position) {}
 
     public PositionGate(PositionRange range) {
         firstPosition = range.getFirst();
@@ -108,15 +105,13 @@ public final class PositionGate {
         return admittedPosition < endPosition ? endPosition : -1;
     }
 
+    @Override
     public synchronized void requestBoundary() {
         isBoundaryRequested = true;
         limit = Long.MIN_VALUE;
     }
 
-    /**
-     * Ends the range at {@code requestedEnd}, or just after the current item if that is later.
-     * Returns the positions that the attempt no longer covers, which may be none.
-     */
+    @Override
     public synchronized PositionRange lowerEnd(long requestedEnd) {
         long previousEnd = endPosition;
         if (!isClosed) {
@@ -128,16 +123,17 @@ public final class PositionGate {
         return Positions.createRange(endPosition, previousEnd);
     }
 
+    @Override
     public synchronized long getEndPosition() {
         return endPosition;
     }
 
-    /** Returns the first item's progress; its position is -1 until there is one. */
+    @Override
     public synchronized Progress getStart() {
         return start;
     }
 
-    /** Returns the current item's progress, or the range's end once that is reached. */
+    @Override
     public synchronized Progress getProgress() {
         return new Progress(
                 System.nanoTime(), isClosed ? endPosition : (long) POSITION.getOpaque(this));

@@ -61,6 +61,7 @@ public final class JobReports {
                         .setName(stage.plan.getName())
                         .addAllOperatorNames(stage.plan.getOperatorNamesList())
                         .setOutputKind(formatConstant(stage.plan.getOutputKind()))
+                        .setDivision(formatConstant(stage.plan.getDivision()))
                         .setTaskCount(stage.partitions.size())
                         .setFinishedTaskCount(stage.results.count)
                         .setRunningTaskCount(stage.attempts.size())

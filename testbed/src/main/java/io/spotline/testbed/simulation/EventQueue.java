@@ -31,6 +31,10 @@ final class EventQueue {
         return nowMicros;
     }
 
+    long getNowNanos() {
+        return 1000 * nowMicros;
+    }
+
     double getNowSeconds() {
         return nowMicros / 1e6;
     }

@@ -2,13 +2,14 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.testbed.simulation.TaskAttempt.Phase;
 import java.util.function.Consumer;
 
 /** Fetches the inputs of one worker's attempts, and waits for unavailable partitions. */
 final class InputFetcher {
     private static final double SUMMARY_BYTES = 1024;
-    private static final double FETCH_RETRY_SECONDS = 0.5;
+    static final double FETCH_RETRY_SECONDS = 0.5;
 
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
@@ -39,6 +40,11 @@ final class InputFetcher {
                 startFetch(attempt, inputIndex, onCompletion);
             }
         }
+        for (LocationUpdate extract : attempt.spec.getExtractsList()) {
+            attempt.pendingFetchCount++;
+            attempt.pieceFetches.add(new PieceFetch(cluster, worker, extract, onCompletion));
+            attempt.pieceFetches.getLast().requestPieces();
+        }
         worker.scheduleAfter(0, onCompletion);
     }
 
@@ -56,6 +62,9 @@ final class InputFetcher {
     }
 
     private boolean needsHolders(TaskAttempt attempt, int inputIndex) {
+        if (inputIndex < attempt.spec.getExtractsCount()) {
+            return false;
+        }
         InputRange range = attempt.spec.getInputs(inputIndex);
         return getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_BROADCAST
                 ? !worker.inputs.isBroadcastCached(
@@ -107,11 +116,12 @@ final class InputFetcher {
             }
             double byteCount = (double) partition.storedBytes;
             SimulatedWorker holder = table.getPrimaryHolder(index);
-            if (holder != null && holder.isResponsive()) {
-                worker.machine.connectToPeer(holder);
-                maxSeconds = Math.max(maxSeconds, holder.machine.serveFetch(byteCount, 1));
-            }
-            maxSeconds = Math.max(maxSeconds, worker.machine.receiveFetch(byteCount, 1));
+            maxSeconds =
+                    Math.max(
+                            maxSeconds,
+                            holder != null && holder.isResponsive()
+                                    ? worker.machine.fetchFromPeer(holder, byteCount)
+                                    : worker.machine.receiveFetch(byteCount, 1));
         }
         return maxSeconds;
     }

@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
@@ -63,6 +64,22 @@ final class InvariantChecker {
                     "the full location table of %s differs from its committed digests",
                     stage);
         }
+    }
+
+    /**
+     * Checks that {@code pieces} are output of {@code task} from {@code firstPosition} to its end.
+     */
+    static void checkTiling(
+            SimulatedPartition task, long firstPosition, List<SimulatedPiece> pieces) {
+        long position = firstPosition;
+        for (SimulatedPiece piece : pieces) {
+            require(
+                    piece.task == task && !piece.isExtract && piece.range.getFirst() == position,
+                    "%s does not continue the output of the head that reads it",
+                    piece);
+            position = piece.range.getEnd();
+        }
+        require(position == Positions.END, "the pieces of %s end before its last position", task);
     }
 
     /** Call before {@code record} is applied. */
@@ -166,6 +183,15 @@ final class InvariantChecker {
 
     private void checkTransfer(Transfer transfer) {
         SimulatedPartition partition = cluster.getPartition(transfer.getKey());
+        if (partition instanceof SimulatedPiece piece) {
+            require(
+                    transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
+                            && transfer.getDigest() == piece.content.digest()
+                            && transfer.getPieceRange().equals(piece.range),
+                    "a transfer of %s is not a copy with its digest and range",
+                    piece);
+            return;
+        }
         SimulatedStage stage = partition.stage;
         if (transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE) {
             require(
@@ -292,7 +318,7 @@ final class InvariantChecker {
         return stage.completion;
     }
 
-    private static void require(boolean condition, String format, Object subject) {
+    static void require(boolean condition, String format, Object subject) {
         if (!condition) {
             throw new InvariantViolationException(format.formatted(subject));
         }

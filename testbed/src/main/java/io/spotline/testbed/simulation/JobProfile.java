@@ -3,6 +3,7 @@ package io.spotline.testbed.simulation;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.PartitionCounts;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobReport;
@@ -68,7 +69,11 @@ public record JobProfile(String name, List<StageProfile> stages) {
                             outputBytes,
                             stageSeconds,
                             SHUFFLE_SPREAD,
-                            0));
+                            0,
+                            DivisionProfile.createDefault(
+                                    isSource
+                                            ? DivisionKind.DIVISION_KIND_BY_ORDINAL
+                                            : DivisionKind.DIVISION_KIND_BY_KEY)));
         }
         return new JobProfile("full-size", stages);
     }
@@ -120,9 +125,17 @@ public record JobProfile(String name, List<StageProfile> stages) {
                             stage.storedBytes() * dataScale,
                             stage.computeSeconds() * dataScale,
                             stage.spread(),
-                            stage.slowestTaskFactor()));
+                            stage.slowestTaskFactor(),
+                            stage.division()));
         }
         return new JobProfile(name, scaledStages);
+    }
+
+    /** Returns this job with tasks that each run as one attempt. */
+    public JobProfile removeDivision() {
+        return new JobProfile(
+                name,
+                stages.stream().map(stage -> stage.withDivision(DivisionProfile.NONE)).toList());
     }
 
     static StageInput createInput(int stageIndex, InputKind kind) {
@@ -210,6 +223,32 @@ public record JobProfile(String name, List<StageProfile> stages) {
                         slowestTaskFactor - 1,
                         0,
                         readsShuffle ? SHUFFLE_SPREAD : MAX_DERIVED_SPREAD),
-                slowestTaskFactor);
+                slowestTaskFactor,
+                DivisionProfile.createDefault(findDivisionKind(stage, stageIndex, readsShuffle)));
+    }
+
+    private static DivisionKind findDivisionKind(
+            StageReport stage, int stageIndex, boolean readsShuffle) {
+        String division = stage.getDivision();
+        if (division.isEmpty()) {
+            // A report of 0.1.0. Its operators include the reader, and a sink's writer.
+            int minOperatorCount = stage.getOutputKind().equals("sink") ? 3 : 2;
+            division =
+                    readsShuffle
+                            ? "key"
+                            : stage.getOperatorNamesCount() >= minOperatorCount
+                                    ? "ordinal"
+                                    : "none";
+        }
+        return switch (division) {
+            case "none" -> DivisionKind.DIVISION_KIND_NONE;
+            case "ordinal" -> DivisionKind.DIVISION_KIND_BY_ORDINAL;
+            case String name when name.equals("key") && readsShuffle ->
+                    DivisionKind.DIVISION_KIND_BY_KEY;
+            default ->
+                    throw new IllegalArgumentException(
+                            "stage %d has division='%s'; expected none, ordinal, or key with a shuffle input"
+                                    .formatted(stageIndex, division));
+        };
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.testbed.simulation;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.StageKey;
@@ -47,6 +48,10 @@ final class SimulatedCluster {
     private final List<SimulatedJob> jobs = new ArrayList<>();
 
     private final List<SimulatedWorker> workers = new ArrayList<>();
+
+    /** Piece ids are -1 minus an index into this list. */
+    private final List<SimulatedPiece> pieces = new ArrayList<>();
+
     private final SimulatedWorker[] workersBySlot;
     private final @Nullable SimulatedAutoscaler autoscaler;
 
@@ -124,7 +129,26 @@ final class SimulatedCluster {
         return getJob(key.getJobId()).stages.get(key.getStageIndex());
     }
 
+    SimulatedPiece createPiece(
+            SimulatedPartition task,
+            PositionRange range,
+            boolean isExtract,
+            double sizeFraction,
+            long computeMicros) {
+        pieces.add(
+                new SimulatedPiece(
+                        task, -1L - pieces.size(), range, isExtract, sizeFraction, computeMicros));
+        return pieces.getLast();
+    }
+
+    SimulatedPiece getPiece(long pieceId) {
+        return pieces.get((int) (-1 - pieceId));
+    }
+
     SimulatedPartition getPartition(PartitionKey key) {
+        if (key.getPieceId() != 0) {
+            return getPiece(key.getPieceId());
+        }
         return getJob(key.getJobId())
                 .stages
                 .get(key.getStageIndex())

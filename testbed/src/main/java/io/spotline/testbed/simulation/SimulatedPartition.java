@@ -7,12 +7,16 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The true state of one partition and of the task that produces it. */
-final class SimulatedPartition {
+sealed class SimulatedPartition permits SimulatedPiece {
     private static final long RECORD_BYTES = 100;
 
     final SimulatedStage stage;
     final int partitionIndex;
     final double taskSeconds;
+
+    /** What the task reads from its source and its narrow and shuffle inputs. */
+    final double inputBytes;
+
     final long storedBytes;
     final long rawBytes;
 
@@ -28,12 +32,28 @@ final class SimulatedPartition {
     FailureKind failureKind = FailureKind.FAILURE_KIND_WORKER;
 
     SimulatedPartition(
-            SimulatedStage stage, int partitionIndex, double taskSeconds, double sizeFraction) {
+            SimulatedStage stage,
+            int partitionIndex,
+            double taskSeconds,
+            double inputBytes,
+            long storedBytes,
+            long rawBytes) {
         this.stage = stage;
         this.partitionIndex = partitionIndex;
         this.taskSeconds = taskSeconds;
-        storedBytes = (long) (stage.profile.storedBytes() * sizeFraction);
-        rawBytes = (long) (stage.profile.rawBytes() * sizeFraction);
+        this.inputBytes = inputBytes;
+        this.storedBytes = storedBytes;
+        this.rawBytes = rawBytes;
+    }
+
+    /** Returns whether the file is in the store, so that a worker keeps only a record of it. */
+    boolean isSinkPart() {
+        return stage.profile.isSink();
+    }
+
+    /** Returns the part of {@code taskSeconds} that reads the input. */
+    double computeScanSeconds() {
+        return Math.min(taskSeconds, inputBytes * DivisionProfile.SCAN_CPU_SECONDS_PER_BYTE);
     }
 
     boolean hasSucceeded() {

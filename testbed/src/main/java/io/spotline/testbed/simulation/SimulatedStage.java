@@ -2,6 +2,7 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
@@ -43,6 +44,9 @@ final class SimulatedStage {
     /** Whether every attempt produces another digest. */
     boolean isNondeterministic;
 
+    /** Whether the records at the cut have no encoding, so that no attempt can store a piece. */
+    boolean isIndivisible;
+
     @Nullable StageCompleted completion;
 
     /** The object ids of the saved checkpoint, with repairs applied; empty until it is saved. */
@@ -72,6 +76,12 @@ final class SimulatedStage {
                                                 StageLayouts.computeInputRanges(
                                                         plan, inputs, layout, index)))
                         .toArray();
+        double storedInputFraction =
+                IntStream.range(0, plan.getInputsCount())
+                                .filter(index -> StageProfile.isMainInput(plan.getInputs(index)))
+                                .mapToDouble(index -> getInputStage(index).profile.storedBytes())
+                                .sum()
+                        / Arrays.stream(inputBytes).sum();
         // The seed is constant, so that a run and its baseline have the same tasks.
         SplittableRandom random = new SplittableRandom(stageIndex);
         double[] timeFractions = drawFractions(random, inputBytes, profile.slowestTaskFactor());
@@ -82,7 +92,11 @@ final class SimulatedStage {
                             this,
                             index,
                             profile.computeSeconds() * timeFractions[index],
-                            sizeFractions[index]);
+                            profile.sourceBytes() > 0
+                                    ? profile.sourceBytes() / partitions.length
+                                    : inputBytes[index] * storedInputFraction,
+                            (long) (profile.storedBytes() * sizeFractions[index]),
+                            (long) (profile.rawBytes() * sizeFractions[index]));
         }
     }
 
@@ -96,6 +110,13 @@ final class SimulatedStage {
 
     SimulatedStage getInputStage(int inputIndex) {
         return job.stages.get(profile.inputs().get(inputIndex).getStageIndex());
+    }
+
+    int countShuffleInputs() {
+        return (int)
+                profile.inputs().stream()
+                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
+                        .count();
     }
 
     boolean hasSavedCheckpoint() {

@@ -80,6 +80,10 @@ final class SimulatedWorker {
         return isAlive && !isPaused;
     }
 
+    boolean hasJob(SimulatedJob job) {
+        return startedJobs.contains(job);
+    }
+
     boolean isIdleAndEmpty() {
         return startedJobs.isEmpty() && disk.getReplicas().isEmpty();
     }
@@ -278,6 +282,8 @@ final class SimulatedWorker {
         for (Transfer transfer : message.getTransfersList()) {
             transfers.startTransfer(transfer, getPartitionOfStartedJob(transfer.getKey()));
         }
+        message.getSplitsList().forEach(tasks::splitRange);
+        message.getAttemptPiecesList().forEach(tasks::fetchPieces);
         for (StageKey key : message.getReleasedInputsList()) {
             inputs.releaseStages(cluster.getStage(key)::equals);
             tasks.checkLocationTables();
@@ -344,15 +350,7 @@ final class SimulatedWorker {
                         .toList(),
                 cluster.leader.getCompletedStages());
         for (TaskAttempt attempt : tasks.getAttempts()) {
-            registration
-                    .addTasksBuilder()
-                    .setAttemptId(attempt.spec.getAttemptId())
-                    .setKey(attempt.spec.getKey())
-                    .setInputsFetched(!attempt.needsInputs())
-                    .setSlotMicros(
-                            attempt.phase == TaskAttempt.Phase.COMPUTING
-                                    ? cluster.clock.getNowMicros() - attempt.slotStartMicros
-                                    : 0);
+            registration.addTasks(attempt.describeTask(cluster.clock.getNowMicros()));
         }
         startedJobs.forEach(job -> registration.addJobIds(job.jobId));
         if (isDraining) {

@@ -27,16 +27,58 @@ public record StageProfile(
         double storedBytes,
         double computeSeconds,
         double spread,
-        double slowestTaskFactor) {
+        double slowestTaskFactor,
+        DivisionProfile division) {
+
+    /** Creates a stage whose tasks are never divided. */
+    StageProfile(
+            String name,
+            List<StageInput> inputs,
+            OutputKind outputKind,
+            int sourceTaskCount,
+            double sourceBytes,
+            double rawBytes,
+            double storedBytes,
+            double computeSeconds,
+            double spread,
+            double slowestTaskFactor) {
+        this(
+                name,
+                inputs,
+                outputKind,
+                sourceTaskCount,
+                sourceBytes,
+                rawBytes,
+                storedBytes,
+                computeSeconds,
+                spread,
+                slowestTaskFactor,
+                DivisionProfile.NONE);
+    }
+
+    StageProfile withDivision(DivisionProfile division) {
+        return new StageProfile(
+                name,
+                inputs,
+                outputKind,
+                sourceTaskCount,
+                sourceBytes,
+                rawBytes,
+                storedBytes,
+                computeSeconds,
+                spread,
+                slowestTaskFactor,
+                division);
+    }
+
+    static boolean isMainInput(StageInput input) {
+        return input.getKind() == InputKind.INPUT_KIND_NARROW
+                || input.getKind() == InputKind.INPUT_KIND_SHUFFLE;
+    }
 
     /** Returns whether no input determines the task count. */
     boolean isSource() {
-        return inputs.stream()
-                .map(StageInput::getKind)
-                .noneMatch(
-                        kind ->
-                                kind == InputKind.INPUT_KIND_NARROW
-                                        || kind == InputKind.INPUT_KIND_SHUFFLE);
+        return inputs.stream().noneMatch(StageProfile::isMainInput);
     }
 
     boolean isSink() {
@@ -49,7 +91,8 @@ public record StageProfile(
                         .setName(name)
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
-                        .setOutputKind(outputKind);
+                        .setOutputKind(outputKind)
+                        .setDivision(division.kind());
         if (isSink()) {
             stage.setOutputName(name).setFileSuffix(".tsv");
         }

@@ -1,6 +1,13 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.execution.division.AttemptDivider;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one attempt on a worker. */
@@ -11,6 +18,9 @@ final class TaskAttempt {
         BLOCKED,
         WAITING_FOR_SLOT,
         COMPUTING,
+        /** A head has finished its own range and left its slot. */
+        AWAITING_PIECES,
+        READING_PIECES,
         UPLOADING,
         ENDED
     }
@@ -18,9 +28,6 @@ final class TaskAttempt {
     final TaskSpec spec;
     final SimulatedPartition partition;
     final long sequenceNumber;
-
-    /** The CPU time of the attempt on a worker with speed 1. */
-    final double workSeconds;
 
     Phase phase = Phase.FETCHING;
 
@@ -30,7 +37,12 @@ final class TaskAttempt {
     int pendingFetchCount;
     long fetchEndMicros;
     long slotStartMicros;
+    double slotStartClockSeconds;
+
+    /** The slot time that no stored piece accounts for; set when the attempt leaves its slot. */
     long computeMicros;
+
+    long storeWaitMicros;
     long cpuMicros;
     long reportedSourceBytes;
 
@@ -40,7 +52,7 @@ final class TaskAttempt {
     /** Null until the attempt gets a slot. */
     @Nullable Computation computation;
 
-    /** The fraction of {@code workSeconds} after which the computation ends. */
+    /** The fraction of the task's work after which the computation ends. */
     double endProgress = 1;
 
     /** Identifies the latest timer for the computation's end; earlier ones are obsolete. */
@@ -48,11 +60,49 @@ final class TaskAttempt {
 
     SimulatedStore.@Nullable Request storeRequest;
 
+    /** Whether the current item never ends. */
+    boolean isHanging;
+
+    /** Null in a stage whose tasks are not divided. */
+    @Nullable SimulatedGate gate;
+
+    @Nullable AttemptDivider divider;
+
+    /** The fetches of extracts, and of a head's pieces. */
+    final List<PieceFetch> pieceFetches = new ArrayList<>();
+
+    /** The message that the last of {@link #pieceFetches} follows, if any. */
+    @Nullable AttemptPieces pieces;
+
     TaskAttempt(TaskSpec spec, SimulatedPartition partition, long sequenceNumber) {
-        this.spec = spec;
+        this.spec = Positions.restrictInputs(spec, partition.stage.plan);
         this.partition = partition;
         this.sequenceNumber = sequenceNumber;
-        workSeconds = partition.taskSeconds;
+    }
+
+    boolean isHead() {
+        return spec.getRange().getFirst() == 0;
+    }
+
+    PositionRange getOpenRange() {
+        return gate == null ? Positions.WHOLE_TASK : gate.getOpenRange();
+    }
+
+    RunningTask describeTask(long nowMicros) {
+        RunningTask.Builder task =
+                RunningTask.newBuilder()
+                        .setAttemptId(spec.getAttemptId())
+                        .setKey(spec.getKey())
+                        .setInputsFetched(!needsInputs())
+                        .setSlotMicros(
+                                phase == Phase.COMPUTING
+                                        ? nowMicros - slotStartMicros
+                                        : computeMicros);
+        PositionRange range = getOpenRange();
+        if (!range.equals(Positions.WHOLE_TASK)) {
+            task.setRange(range).setAwaitsPieces(phase.compareTo(Phase.COMPUTING) > 0);
+        }
+        return task.build();
     }
 
     boolean needsInputs() {

@@ -1,8 +1,15 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.execution.division.AttemptDivider;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PieceStored;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SourceRead;
+import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
@@ -11,15 +18,22 @@ import io.spotline.testbed.simulation.TaskAttempt.Phase;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's attempts: fetch without a slot, compute in a slot, then upload for a sink. */
 final class TaskRunner {
+    private static final double FAILURE_DELAY_SECONDS = 0.02;
+
     /** Multiplies the time of tasks that start on this worker. */
     double slowdownFactor = 1;
+
+    /** If not null, every attempt that starts on this worker fails with this kind. */
+    @Nullable FailureKind failureKind;
 
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
@@ -44,7 +58,7 @@ final class TaskRunner {
         return attempts.values();
     }
 
-    /** Returns the fraction of {@code attempt}'s work that is done now. */
+    /** Returns the fraction of the task's work that precedes {@code attempt}'s current point. */
     double computeProgress(TaskAttempt attempt) {
         return attempt.computation == null
                 ? 0
@@ -59,7 +73,56 @@ final class TaskRunner {
             throw new InvariantViolationException(
                     "%s received attempt_id=%d twice".formatted(worker, spec.getAttemptId()));
         }
+        if (partition.stage.profile.division().isDivisible()) {
+            attempt.gate =
+                    new SimulatedGate(cluster, worker, attempt, new TaskItems(partition, spec));
+        }
         fetcher.startFetches(attempt);
+    }
+
+    void splitRange(SplitRequest request) {
+        TaskAttempt attempt = attempts.get(request.getAttemptId());
+        if (attempt != null && attempt.divider != null) {
+            attempt.divider.splitRange(request);
+        }
+    }
+
+    /** Replaces an earlier fetch, unless the head already reads its pieces. */
+    void fetchPieces(AttemptPieces message) {
+        TaskAttempt head = attempts.get(message.getAttemptId());
+        if (head == null || head.phase.compareTo(Phase.AWAITING_PIECES) > 0) {
+            return;
+        }
+        if (head.pieces != null) {
+            head.pieceFetches.removeLast().cancelFetch();
+        }
+        head.pieces = message;
+        head.pieceFetches.add(
+                new PieceFetch(
+                        cluster, worker, message.getPieces(), () -> readPiecesIfFetched(head)));
+        head.pieceFetches.getLast().requestPieces();
+    }
+
+    /** Stores a piece other than the attempt's last. */
+    void storePiece(TaskAttempt attempt, PositionRange range) {
+        long nowMicros = cluster.clock.getNowMicros();
+        PartitionInfo piece = writePiece(attempt, range, nowMicros - attempt.slotStartMicros);
+        if (piece != null) {
+            attempt.slotStartMicros = nowMicros;
+            worker.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setPieceStored(
+                                    PieceStored.newBuilder()
+                                            .setAttemptId(attempt.spec.getAttemptId())
+                                            .setPiece(piece)));
+        }
+    }
+
+    /** Makes the current item of {@code attempt} run until the attempt is cancelled. */
+    void hangAttempt(TaskAttempt attempt) {
+        attempt.endProgress = computeProgress(attempt);
+        attempt.isHanging = true;
+        attempt.timerNumber++;
     }
 
     void cancelAttempt(long attemptId) {
@@ -105,15 +168,28 @@ final class TaskRunner {
         cluster.timeline.recordTaskStart(attempt.partition);
         worker.reportEvent(
                 WorkerEvent.newBuilder().setStartedAttemptId(attempt.spec.getAttemptId()));
-        double taskSeconds = attempt.workSeconds * slowdownFactor / worker.machine.speed;
-        // Until its code is compiled, a worker runs at half speed.
-        double warmupSeconds = Math.min(taskSeconds, remainingWarmupSeconds);
-        remainingWarmupSeconds -= warmupSeconds;
-        attempt.computation =
-                new Computation(worker.machine.getTaskClockSeconds(), taskSeconds + warmupSeconds);
-        attempt.cpuMicros = EventQueue.toMicros(taskSeconds + warmupSeconds);
         attempt.pendingStepCount = 1;
-        endComputationAt(attempt, 1);
+        scheduleComputation(attempt);
+        if (attempt.gate != null) {
+            attempt.divider =
+                    new AttemptDivider(
+                            new SimulatedScanner(cluster, worker, attempt, attempt.gate),
+                            attempt.spec,
+                            attempt.partition.stage.plan,
+                            attempt.gate);
+            attempt.divider.startReports();
+        }
+        FailureKind kind = failureKind;
+        if (kind != null) {
+            hangAttempt(attempt);
+            worker.scheduleAfter(
+                    FAILURE_DELAY_SECONDS,
+                    () -> {
+                        if (attempt.phase != Phase.ENDED) {
+                            failAttempt(attempt, kind, "the worker is broken");
+                        }
+                    });
+        }
         StageProfile profile = attempt.partition.stage.profile;
         if (profile.sourceBytes() > 0) {
             attempt.pendingStepCount++;
@@ -130,14 +206,54 @@ final class TaskRunner {
         }
     }
 
+    private void scheduleComputation(TaskAttempt attempt) {
+        SimulatedPartition task = attempt.partition;
+        SimulatedGate gate = attempt.gate;
+        double firstProgress = gate == null ? 0 : gate.computeFirstProgress();
+        double endProgress = gate == null ? 1 : gate.computeEndProgress();
+        double timeFactor = slowdownFactor / worker.machine.speed;
+        double encodingSeconds =
+                attempt.isHead()
+                        ? 0
+                        : (double) task.storedBytes * DivisionProfile.CODEC_CPU_SECONDS_PER_BYTE;
+        double taskSeconds = (task.taskSeconds + encodingSeconds) * timeFactor;
+        // Until its code is compiled, a worker runs at half speed.
+        double warmupSeconds =
+                Math.min(taskSeconds * (endProgress - firstProgress), remainingWarmupSeconds);
+        if (warmupSeconds > 0) {
+            remainingWarmupSeconds -= warmupSeconds;
+            taskSeconds += warmupSeconds / (endProgress - firstProgress);
+        }
+        // An attempt that starts at an ordinal first reads the records before it.
+        double skipSeconds =
+                task.stage.profile.division().isKeyed()
+                        ? 0
+                        : firstProgress * task.computeScanSeconds() * timeFactor;
+        attempt.slotStartClockSeconds = worker.machine.getTaskClockSeconds();
+        attempt.computation =
+                new Computation(
+                        attempt.slotStartClockSeconds + skipSeconds - firstProgress * taskSeconds,
+                        taskSeconds);
+        endComputationAt(attempt, endProgress);
+        if (gate != null) {
+            gate.openRange(skipSeconds);
+        }
+    }
+
     /** Ends the computation when it reaches {@code endProgress}. Replaces an earlier setting. */
     void endComputationAt(TaskAttempt attempt, double endProgress) {
         attempt.endProgress = endProgress;
         int timerNumber = ++attempt.timerNumber;
+        double endSeconds =
+                Objects.requireNonNull(attempt.computation).computeClockSeconds(endProgress);
+        attempt.cpuMicros = EventQueue.toMicros(endSeconds - attempt.slotStartClockSeconds);
         worker.machine.scheduleAtTaskClock(
-                Objects.requireNonNull(attempt.computation).computeClockSeconds(endProgress),
+                endSeconds,
                 () -> {
                     if (attempt.timerNumber == timerNumber) {
+                        if (attempt.gate != null) {
+                            attempt.gate.closeRange();
+                        }
                         finishStep(attempt);
                     }
                 });
@@ -196,22 +312,98 @@ final class TaskRunner {
         if (attempt.phase != Phase.COMPUTING || --attempt.pendingStepCount > 0) {
             return;
         }
+        releaseSlot(attempt);
+        attempt.phase = Phase.AWAITING_PIECES;
+        if (attempt.partition.stage.profile.sourceBytes() > 0) {
+            attempt.storeWaitMicros = Math.max(0, attempt.computeMicros - attempt.cpuMicros);
+        }
+        if (!injectFailure(attempt)) {
+            finishRange(attempt);
+        }
+        fillSlots();
+    }
+
+    private boolean injectFailure(TaskAttempt attempt) {
         SimulatedPartition partition = attempt.partition;
-        if (partition.remainingFailureCount > 0) {
-            partition.remainingFailureCount--;
-            failAttempt(attempt, partition.failureKind, "injected failure");
-        } else if (partition.stage.profile.isSink()) {
-            releaseSlot(attempt);
+        if (partition.remainingFailureCount == 0) {
+            return false;
+        }
+        partition.remainingFailureCount--;
+        failAttempt(attempt, partition.failureKind, "injected failure");
+        return true;
+    }
+
+    private void finishRange(TaskAttempt attempt) {
+        if (!attempt.isHead()) {
+            PartitionInfo piece =
+                    writePiece(attempt, attempt.getOpenRange(), attempt.computeMicros);
+            if (piece != null) {
+                endAttempt(attempt);
+                reportSuccess(attempt, piece);
+            }
+        } else if (attempt.getOpenRange().getEnd() == Positions.END) {
+            finishOutput(attempt);
+        } else {
+            worker.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setAwaitingPiecesAttemptId(attempt.spec.getAttemptId()));
+            readPiecesIfFetched(attempt);
+        }
+    }
+
+    /** Returns null if the attempt has failed instead. */
+    private @Nullable PartitionInfo writePiece(
+            TaskAttempt attempt, PositionRange range, long computeMicros) {
+        if (attempt.partition.stage.isIndivisible) {
+            failAttempt(attempt, FailureKind.FAILURE_KIND_INDIVISIBLE, "a record has no encoding");
+            return null;
+        }
+        double sizeFraction = Objects.requireNonNull(attempt.gate).items.computeSizeFraction(range);
+        SimulatedPiece piece =
+                cluster.createPiece(attempt.partition, range, false, sizeFraction, computeMicros);
+        if (!worker.disk.addReplica(piece.content, 0)) {
+            failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
+            return null;
+        }
+        return piece.content.createInfo(0);
+    }
+
+    private void readPiecesIfFetched(TaskAttempt head) {
+        long endPosition = head.getOpenRange().getEnd();
+        if (head.phase != Phase.AWAITING_PIECES
+                || head.pieces == null
+                || head.pieces.getFirstPosition() != endPosition
+                || !head.pieceFetches.getLast().isComplete()) {
+            return;
+        }
+        List<SimulatedPiece> pieces = head.pieceFetches.getLast().pieces;
+        InvariantChecker.checkTiling(head.partition, endPosition, pieces);
+        head.phase = Phase.READING_PIECES;
+        long byteCount = pieces.stream().mapToLong(piece -> piece.storedBytes).sum();
+        double readSeconds =
+                worker.machine.addThreadWork(
+                        (double) byteCount * DivisionProfile.CODEC_CPU_SECONDS_PER_BYTE);
+        worker.scheduleAfter(
+                readSeconds,
+                () -> {
+                    if (head.phase == Phase.READING_PIECES && !injectFailure(head)) {
+                        head.computeMicros += EventQueue.toMicros(readSeconds);
+                        finishOutput(head);
+                    }
+                });
+    }
+
+    private void finishOutput(TaskAttempt attempt) {
+        if (attempt.partition.isSinkPart()) {
             attempt.phase = Phase.UPLOADING;
             startStoreRequest(
                     attempt,
                     cluster.store.mainLink,
-                    (double) partition.storedBytes,
+                    (double) attempt.partition.storedBytes,
                     () -> storeOutput(attempt, attempt.spec.getAttemptId()));
         } else {
             storeOutput(attempt, 0);
         }
-        fillSlots();
     }
 
     private void storeOutput(TaskAttempt attempt, long objectId) {
@@ -220,7 +412,10 @@ final class TaskRunner {
         long attemptId = attempt.spec.getAttemptId();
         PartitionContent content =
                 new PartitionContent(
-                        partition, partition.computeDigest(attemptId), attempt.computeMicros);
+                        partition,
+                        partition.computeDigest(attemptId),
+                        attempt.computeMicros
+                                + (attempt.pieces == null ? 0 : attempt.pieces.getComputeMicros()));
         if (!worker.disk.addReplica(content, objectId)) {
             failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
             return;
@@ -234,16 +429,17 @@ final class TaskRunner {
         } else {
             partition.firstSuccessMicros = cluster.clock.getNowMicros();
         }
+        reportSuccess(attempt, content.createInfo(objectId));
+    }
+
+    private void reportSuccess(TaskAttempt attempt, PartitionInfo info) {
         worker.reportEvent(
                 WorkerEvent.newBuilder()
                         .setTaskSucceeded(
                                 TaskSucceeded.newBuilder()
-                                        .setAttemptId(attemptId)
-                                        .setStoreWaitMicros(
-                                                partition.stage.profile.sourceBytes() > 0
-                                                        ? attempt.computeMicros - attempt.cpuMicros
-                                                        : 0)
-                                        .setPartition(content.createInfo(objectId))));
+                                        .setAttemptId(attempt.spec.getAttemptId())
+                                        .setStoreWaitMicros(attempt.storeWaitMicros)
+                                        .setPartition(info)));
     }
 
     private void failAttempt(TaskAttempt attempt, FailureKind kind, String message) {
@@ -268,12 +464,17 @@ final class TaskRunner {
         if (attempt.storeRequest != null) {
             attempt.storeRequest.cancelRequest();
         }
+        attempt.pieceFetches.forEach(PieceFetch::cancelFetch);
         attempt.phase = Phase.ENDED;
         attempts.remove(attempt.spec.getAttemptId());
     }
 
     private void releaseSlot(TaskAttempt attempt) {
         attempt.computeMicros = cluster.clock.getNowMicros() - attempt.slotStartMicros;
+        if (attempt.gate != null) {
+            attempt.gate.closeRange();
+            Objects.requireNonNull(attempt.divider).stopReports();
+        }
         busySlotCount--;
         cluster.meter.busySlots.addValue(-1);
     }

@@ -109,6 +109,6 @@ final class WorkerDisk {
     }
 
     private static long getFileBytes(SimulatedPartition partition) {
-        return partition.stage.profile.isSink() ? 0 : partition.storedBytes;
+        return partition.isSinkPart() ? 0 : partition.storedBytes;
     }
 }

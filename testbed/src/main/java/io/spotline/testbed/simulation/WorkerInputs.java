@@ -103,12 +103,17 @@ final class WorkerInputs {
     }
 
     private void probeHolder(SimulatedWorker holder, SimulatedPartition partition) {
-        if (isAvoided(holder)) {
-            return;
+        if (!isAvoided(holder)) {
+            requestReplica(holder, partition);
         }
+    }
+
+    /** Returns whether {@code holder} serves {@code partition}. A failure is reported. */
+    boolean requestReplica(SimulatedWorker holder, SimulatedPartition partition) {
         if (worker.canReach(holder)) {
-            holder.readReplica(partition);
-        } else if (recentlyReportedPeers.add(holder)) {
+            return holder.readReplica(partition) != null;
+        }
+        if (cluster.hasPrivateTables && recentlyReportedPeers.add(holder)) {
             worker.reportEvent(
                     WorkerEvent.newBuilder()
                             .setPeerUnreachable(
@@ -116,5 +121,6 @@ final class WorkerInputs {
             worker.scheduleAfter(
                     PEER_REPORT_INTERVAL_SECONDS, () -> recentlyReportedPeers.remove(holder));
         }
+        return false;
     }
 }

@@ -67,6 +67,21 @@ final class WorkerMachine {
         return addFetch(outboundLink, byteCount, requestCount);
     }
 
+    /** Returns the seconds until both ends have handled one request to {@code holder}. */
+    double fetchFromPeer(SimulatedWorker holder, double byteCount) {
+        connectToPeer(holder);
+        return Math.max(holder.machine.serveFetch(byteCount, 1), receiveFetch(byteCount, 1));
+    }
+
+    /** Returns the seconds that a thread without a slot needs for {@code cpuSeconds} of work. */
+    double addThreadWork(double cpuSeconds) {
+        double threadSeconds = cpuSeconds / speed;
+        return Math.max(
+                threadSeconds,
+                cpu.addFetchWork(
+                        worker.getResponsiveSeconds(), threadSeconds / cluster.fleet.slotCount()));
+    }
+
     /** Returns the seconds until both ends have handled the copy. */
     double receiveCopy(SimulatedWorker source, double byteCount, double cpuSeconds) {
         connectToPeer(source);

@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.OutputKind;
@@ -63,9 +64,25 @@ final class RandomJobs {
                                             / largestFraction,
                             maxTaskSeconds * random.nextDouble(0.05, 1) / largestFraction,
                             random.nextDouble(0.9),
-                            0));
+                            0,
+                            generateDivision(random, inputs)));
         }
         return new JobProfile("random", stages);
+    }
+
+    private static DivisionProfile generateDivision(
+            SplittableRandom random, List<StageInput> inputs) {
+        if (random.nextInt(4) == 0) {
+            return DivisionProfile.NONE;
+        }
+        boolean readsShuffle =
+                !inputs.isEmpty() && inputs.getFirst().getKind() == InputKind.INPUT_KIND_SHUFFLE;
+        return new DivisionProfile(
+                readsShuffle && random.nextInt(4) > 0
+                        ? DivisionKind.DIVISION_KIND_BY_KEY
+                        : DivisionKind.DIVISION_KIND_BY_ORDINAL,
+                chooseElement(random, List.of(1, 3, 20, 1000, 100_000)),
+                chooseElement(random, List.of(0.0, 0.3, 0.99)));
     }
 
     /** Returns the longest task of the last stage, in the engine's layout. */

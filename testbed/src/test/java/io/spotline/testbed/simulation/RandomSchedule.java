@@ -267,7 +267,7 @@ final class RandomSchedule {
     private void corruptFile(SimulatedWorker worker) {
         if (!worker.disk.getReplicas().isEmpty()) {
             WorkerDisk.Replica replica = chooseElement(random, worker.disk.getReplicas());
-            replica.isCorrupt = !replica.content.partition().stage.profile.isSink();
+            replica.isCorrupt = !replica.content.partition().isSinkPart();
             replica.content.partition().refreshAvailability(worker);
         }
     }

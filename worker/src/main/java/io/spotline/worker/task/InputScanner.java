@@ -1,10 +1,12 @@
 package io.spotline.worker.task;
 
 import io.spotline.execution.LoadedJob;
+import io.spotline.execution.division.AttemptDivider;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.ReleasedRange;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
@@ -24,13 +26,8 @@ import org.slf4j.LoggerFactory;
  * Reads the input of a running attempt a second time, beside its slot, to prepare a split. Confined
  * to the worker loop.
  */
-final class InputScanner {
+final class InputScanner implements AttemptDivider.Host {
     private static final Logger LOG = LoggerFactory.getLogger(InputScanner.class);
-
-    /** Each attempt repeats the work of a count, so a task with a slow count is not divided. */
-    private static final double MAX_COUNT_AGE_FRACTION = 0.25;
-
-    private static final Duration MIN_COUNT_TIMEOUT = Duration.ofMillis(500);
 
     private final TaskServices services;
     private final PartitionStore partitions;
@@ -59,16 +56,27 @@ final class InputScanner {
         partitions = services.fetchContext().partitions();
     }
 
-    /** Passes the task's number of positions to {@code listener}, or 0 if the count fails. */
-    void countPositions(long attemptAgeNanos, LongConsumer listener) {
-        Cancellation timeout = new Cancellation();
-        long timeoutNanos = (long) (MAX_COUNT_AGE_FRACTION * (double) attemptAgeNanos);
-        services.getLoop()
-                .scheduleAction(
-                        Duration.ofNanos(Math.max(MIN_COUNT_TIMEOUT.toNanos(), timeoutNanos)),
-                        timeout::requestCancellation);
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleAction(Duration delay, Runnable action) {
+        services.getLoop().scheduleAction(delay, action);
+    }
+
+    @Override
+    public void reportEvent(WorkerEvent.Builder event) {
+        services.events().reportEvent(event);
+    }
+
+    @Override
+    public void countPositions(Duration timeout, LongConsumer listener) {
+        Cancellation cancellation = new Cancellation();
+        scheduleAction(timeout, cancellation::requestCancellation);
         this.<Long>runScan(
-                timeout,
+                cancellation,
                 environment ->
                         () -> environment.runStep(() -> code.countPositions(spec, environment)),
                 outcome ->
@@ -78,8 +86,8 @@ final class InputScanner {
                                         : 0));
     }
 
-    /** Passes {@code ranges} to {@code listener}: with their extracts, unless that fails. */
-    void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener) {
+    @Override
+    public void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener) {
         List<PositionRange> positions = ranges.stream().map(ReleasedRange::getRange).toList();
         List<Path> files = new ArrayList<>();
         for (int count = job.countShuffleInputs(spec) * ranges.size(); count > 0; count--) {

@@ -2,11 +2,11 @@ package io.spotline.worker.task;
 
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.division.AttemptDivider;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.FailureKind;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
@@ -92,7 +92,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         loop = services.getLoop();
         partitions = services.fetchContext().partitions();
         stage = job.getStage(spec.getKey().getStageIndex());
-        this.spec = restrictInputs(spec, stage);
+        this.spec = Positions.restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
@@ -118,21 +118,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                 outputFile,
                                 source,
                                 this);
-    }
-
-    /** An attempt of a range of keys needs only the buckets of those. */
-    private static TaskSpec restrictInputs(TaskSpec spec, Stage stage) {
-        if (!spec.hasRange() || stage.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY) {
-            return spec;
-        }
-        TaskSpec.Builder restricted = spec.toBuilder();
-        for (int index = 0; index < stage.getInputsCount(); index++) {
-            if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
-                restricted.setInputs(
-                        index, Positions.restrictBuckets(spec.getInputs(index), spec.getRange()));
-            }
-        }
-        return restricted.build();
     }
 
     @Override
@@ -235,12 +220,10 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
             if (pieces != null) {
                 divider =
                         new AttemptDivider(
-                                loop,
-                                services.events(),
+                                new InputScanner(services, job, spec, code, fetches),
                                 spec,
                                 stage,
-                                pieces.getGate(),
-                                new InputScanner(services, job, spec, code, fetches));
+                                pieces.getGate());
             }
             computeEnvironment = environment;
             ticket =

@@ -1,6 +1,6 @@
-package io.spotline.worker.task;
+package io.spotline.execution.division;
 
-import io.spotline.execution.task.PositionGate.Progress;
+import io.spotline.execution.task.AdjustableRange.Progress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

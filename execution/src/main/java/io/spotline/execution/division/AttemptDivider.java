@@ -1,9 +1,9 @@
-package io.spotline.worker.task;
+package io.spotline.execution.division;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.spotline.execution.task.PositionGate;
-import io.spotline.execution.task.PositionGate.Progress;
+import io.spotline.execution.task.AdjustableRange;
+import io.spotline.execution.task.AdjustableRange.Progress;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
@@ -14,18 +14,18 @@ import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
-import io.spotline.worker.concurrent.EventSink;
-import io.spotline.worker.concurrent.WorkerLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the progress of one attempt, and releases the end of its range when the leader asks for
- * that. Confined to the worker loop.
+ * that. Confined to the thread of its {@link Host}.
  */
-final class AttemptDivider {
+public final class AttemptDivider {
     private static final long MIN_REPORT_INTERVAL_NANOS = 50_000_000;
     private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
     private static final long MAX_REPORT_INTERVAL_NANOS = 5_000_000_000L;
@@ -33,11 +33,14 @@ final class AttemptDivider {
     /** Behind a key that takes long, the other keys are assumed to take this multiple together. */
     private static final int STALLED_KEY_FACTOR = 4;
 
-    private final WorkerLoop loop;
-    private final EventSink events;
+    /** Each attempt repeats the work of a count, so a task with a slow count is not divided. */
+    private static final double MAX_COUNT_AGE_FRACTION = 0.25;
+
+    private static final long MIN_COUNT_TIMEOUT_NANOS = 500_000_000;
+
+    private final Host host;
     private final TaskSpec spec;
-    private final PositionGate gate;
-    private final InputScanner scanner;
+    private final AdjustableRange gate;
     private final boolean isKeyed;
     private @Nullable RateEstimator rate;
     private long startNanos;
@@ -49,6 +52,22 @@ final class AttemptDivider {
 
     private long restartMicros;
 
+    /** The worker that runs the attempt, real or simulated. */
+    public interface Host {
+        /** Returns the time on the clock of {@link Progress}. */
+        long getNanos();
+
+        void scheduleAction(Duration delay, Runnable action);
+
+        void reportEvent(WorkerEvent.Builder event);
+
+        /** Passes the task's number of positions to {@code listener}, or 0 if the count fails. */
+        void countPositions(Duration timeout, LongConsumer listener);
+
+        /** Passes {@code ranges} to {@code listener}: with their extracts, unless that fails. */
+        void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener);
+    }
+
     /** The positions from the current item to the end, and the time that they need. */
     private record Remainder(long first, long end, double nanos, long stallNanos) {
         long getPositionAt(double fraction) {
@@ -56,18 +75,10 @@ final class AttemptDivider {
         }
     }
 
-    AttemptDivider(
-            WorkerLoop loop,
-            EventSink events,
-            TaskSpec spec,
-            Stage stage,
-            PositionGate gate,
-            InputScanner scanner) {
-        this.loop = loop;
-        this.events = events;
+    public AttemptDivider(Host host, TaskSpec spec, Stage stage, AdjustableRange gate) {
+        this.host = host;
         this.spec = spec;
         this.gate = gate;
-        this.scanner = scanner;
         isKeyed = stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY;
         positionCount =
                 isKeyed
@@ -76,21 +87,21 @@ final class AttemptDivider {
     }
 
     /** Call when the attempt has taken a slot. */
-    void startReports() {
-        startNanos = System.nanoTime();
-        loop.scheduleAction(Duration.ofNanos(MIN_REPORT_INTERVAL_NANOS), this::reportPeriodically);
+    public void startReports() {
+        startNanos = host.getNanos();
+        host.scheduleAction(Duration.ofNanos(MIN_REPORT_INTERVAL_NANOS), this::reportPeriodically);
         if (spec.getPieceIntervalMicros() > 0) {
             scheduleBoundary();
         }
     }
 
     /** Call when the attempt has finished its own range, or has ended. */
-    void stopReports() {
+    public void stopReports() {
         isStopped = true;
     }
 
     private void scheduleBoundary() {
-        loop.scheduleAction(
+        host.scheduleAction(
                 Duration.ofNanos(1000 * spec.getPieceIntervalMicros()),
                 () -> {
                     if (!isStopped) {
@@ -105,10 +116,10 @@ final class AttemptDivider {
             return;
         }
         Remainder remainder = estimateRemainder();
-        long ageNanos = System.nanoTime() - startNanos;
+        long ageNanos = host.getNanos() - startNanos;
         double delayNanos = (double) Math.min(ageNanos, REPORT_INTERVAL_NANOS);
         if (remainder != null) {
-            events.reportEvent(WorkerEvent.newBuilder().setProgress(describeProgress(remainder)));
+            host.reportEvent(WorkerEvent.newBuilder().setProgress(describeProgress(remainder)));
             // The leader hears at once of an attempt that outlasts its estimate.
             delayNanos =
                     Math.min(
@@ -116,7 +127,7 @@ final class AttemptDivider {
                             Math.max(REPORT_INTERVAL_NANOS, remainder.nanos / 4));
             delayNanos = Math.min(delayNanos, remainder.nanos + MIN_REPORT_INTERVAL_NANOS);
         }
-        loop.scheduleAction(
+        host.scheduleAction(
                 Duration.ofNanos(
                         Math.clamp(
                                 (long) delayNanos,
@@ -166,7 +177,7 @@ final class AttemptDivider {
     }
 
     /** Replies with one {@link AttemptSplit}, unless the attempt ends first. */
-    void splitRange(SplitRequest request) {
+    public void splitRange(SplitRequest request) {
         Remainder remainder = isStopped ? null : estimateRemainder();
         if (remainder == null && positionCount == 0 && !isStopped && !isCounting && rate != null) {
             countPositions();
@@ -179,7 +190,7 @@ final class AttemptDivider {
         if (isKeyed && !ranges.isEmpty()) {
             // The leader must know the new end before a result that shows it.
             reportSplit(ranges, false);
-            scanner.extractInputs(ranges, extracted -> reportSplit(extracted, true));
+            host.extractInputs(ranges, extracted -> reportSplit(extracted, true));
         } else {
             reportSplit(ranges, true);
         }
@@ -187,13 +198,18 @@ final class AttemptDivider {
 
     private void countPositions() {
         isCounting = true;
-        long countStartNanos = System.nanoTime();
-        scanner.countPositions(
-                countStartNanos - startNanos,
+        long countStartNanos = host.getNanos();
+        host.countPositions(
+                Duration.ofNanos(
+                        Math.max(
+                                MIN_COUNT_TIMEOUT_NANOS,
+                                (long)
+                                        (MAX_COUNT_AGE_FRACTION
+                                                * (double) (countStartNanos - startNanos)))),
                 count -> {
                     isCounting = false;
                     positionCount = count;
-                    restartMicros = NANOSECONDS.toMicros(System.nanoTime() - countStartNanos);
+                    restartMicros = NANOSECONDS.toMicros(host.getNanos() - countStartNanos);
                     reportSplit(List.of(), true);
                 });
     }
@@ -242,6 +258,6 @@ final class AttemptDivider {
         if (remainder != null) {
             split.setProgress(describeProgress(remainder));
         }
-        events.reportEvent(WorkerEvent.newBuilder().setSplit(split));
+        host.reportEvent(WorkerEvent.newBuilder().setSplit(split));
     }
 }

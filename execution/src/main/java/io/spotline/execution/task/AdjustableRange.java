@@ -1,0 +1,26 @@
+package io.spotline.execution.task;
+
+import io.spotline.protocol.message.PositionRange;
+
+/** The positions of a running attempt, as other threads see and change them. */
+public interface AdjustableRange {
+    /** The position of the current item at {@code nanos}. */
+    record Progress(long nanos, long position) {}
+
+    /** Makes the attempt finish a piece before its next position. */
+    void requestBoundary();
+
+    /**
+     * Ends the range at {@code requestedEnd}, or just after the current item if that is later.
+     * Returns the positions that the attempt no longer covers, which may be none.
+     */
+    PositionRange lowerEnd(long requestedEnd);
+
+    long getEndPosition();
+
+    /** Returns the first item's progress; its position is -1 until there is one. */
+    Progress getStart();
+
+    /** Returns the current item's progress, or the range's end once that is reached. */
+    Progress getProgress();
+}
