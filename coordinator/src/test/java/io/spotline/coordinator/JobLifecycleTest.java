@@ -141,6 +141,26 @@ class JobLifecycleTest extends SingleMemberFixture {
     }
 
     @Test
+    void reportsNoLowerTimesAfterLosingTheLeaderAndTheWorker() throws Exception {
+        String jobId = group.submitJob("output");
+        JobReport before;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("a task is leased", () -> !worker.tasks.isEmpty());
+            waitUntil(
+                    "the worker is billed", () -> group.getJob(jobId).getBilledWorkerSeconds() > 0);
+            before = group.getJob(jobId);
+            group.stopMember(0);
+        }
+
+        group.startAllMembers();
+
+        JobReport after = group.getJob(jobId);
+        assertThat(after.getBilledWorkerSeconds())
+                .isGreaterThanOrEqualTo(before.getBilledWorkerSeconds());
+        assertThat(after.getComputeSeconds()).isGreaterThanOrEqualTo(before.getComputeSeconds());
+    }
+
+    @Test
     void listsAllJobsAtOneInstantOfTheScheduler() throws Exception {
         for (int index = 0; index < 20; index++) {
             group.submitJob("output-" + index);

@@ -195,10 +195,12 @@ class RecoveryIT {
         cluster.revokeLeader(List.of());
         // A worker is billed for the election when it registers with the new leader. The gate
         // keeps the job from completing on one worker before the other has registered.
-        cluster.awaitReport(
-                jobId,
-                "a new leader has billed both workers for the election",
-                job -> job.getLeaderChangeCount() > 0 && isFleetBilledForWallTime(job));
+        cluster.awaitReport(jobId, "a new leader runs it", job -> job.getLeaderChangeCount() > 0);
+        waitUntil(
+                "both workers have registered with the new leader",
+                () ->
+                        cluster.client.getClusterStatus().getWorkersCount()
+                                == TestCluster.WORKER_COUNT);
         cluster.releaseStage(2);
 
         JobReport report = cluster.awaitCorrectOutput(jobId);

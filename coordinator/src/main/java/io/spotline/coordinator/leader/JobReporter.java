@@ -53,7 +53,7 @@ final class JobReporter {
         if (job.isEmpty() || !awaitLogged(job.get().getSubmissionSequence())) {
             return Optional.empty();
         }
-        JobReport report = createReport(job.get());
+        JobReport report = replaceUnreplicatedTimes(jobId, createReport(job.get()));
         return Optional.of(
                 awaitLogged(getDecisionSequence(jobId)) ? report : markStalled(jobId, report));
     }
@@ -72,7 +72,8 @@ final class JobReporter {
         Map<Long, JobReport> liveReportsByJobId = queryLiveReports(loggedJobs);
         Map<Long, JobReport> reportsByJobId = new LinkedHashMap<>();
         for (JobMetadata job : loggedJobs) {
-            reportsByJobId.put(job.getJobId(), completeReport(job, liveReportsByJobId));
+            JobReport report = completeReport(job, liveReportsByJobId);
+            reportsByJobId.put(job.getJobId(), replaceUnreplicatedTimes(job.getJobId(), report));
         }
         Map<Long, Long> decisionSequencesByJobId =
                 reportsByJobId.keySet().stream()
@@ -93,6 +94,33 @@ final class JobReporter {
                                             .build());
                 });
         return summaries;
+    }
+
+    /**
+     * Takes an unfinished job's compute and billed times from its last committed {@code accounting}
+     * record. A new leader continues from that record, so the scheduler's values could decrease.
+     */
+    private JobReport replaceUnreplicatedTimes(long jobId, JobReport report) {
+        Optional<JobMetadata> job = leader.getState().findJob(jobId);
+        if (job.isEmpty()) {
+            return report;
+        }
+        Optional<MetadataRecord> end = job.get().findRecord(RecordCase.JOB_ENDED);
+        if (end.isPresent()) {
+            return end.get().getJobEnded();
+        }
+        JobReport accounting =
+                job.get()
+                        .findRecord(RecordCase.ACCOUNTING)
+                        .map(MetadataRecord::getAccounting)
+                        .orElseGet(JobReport::getDefaultInstance);
+        return report.toBuilder()
+                .setComputeSeconds(accounting.getComputeSeconds())
+                .setRecomputedSeconds(accounting.getRecomputedSeconds())
+                .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())
+                .setBilledSlotSeconds(accounting.getBilledSlotSeconds())
+                .setPriceWeightedWorkerSeconds(accounting.getPriceWeightedWorkerSeconds())
+                .build();
     }
 
     private long getDecisionSequence(long jobId) {
