@@ -36,6 +36,10 @@ Cleanup first kept what the manifest listed. That lost data: a user who moved th
 the next pass deleted the remaining parts. It also deleted the manifest of a user who moved the parts first. Cleanup now keeps what
 the replicated commit record lists, whatever the job's outcome, and never deletes a manifest.
 
+The check after the PUT also failed the job of a current leader, if a user moved a part as soon as the manifest existed. Withdrawing
+only a manifest without any part would have left a stale one over a half-deleted output. Instead, a leader that finds a part absent asks
+its quorum: if it still leads and the job has not ended, no other leader can have completed the job, so the PUT was not stale.
+
 `ObjectStoreContract` pauses a leader before each of its store calls in turn, for three histories (published; then deleted; then
 replaced by another job), on a directory, the stand-in and MinIO. Pauses between the file system calls inside staging are covered
 only by a race of six leaders.

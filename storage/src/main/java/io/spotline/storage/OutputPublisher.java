@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -60,8 +61,18 @@ public final class OutputPublisher {
      * @throws StoreUnavailableException if the outcome is unknown; call again
      */
     public void publishOutput(OutputCommit commit) throws IOException {
+        publishOutput(commit, () -> false);
+    }
+
+    /**
+     * As {@link #publishOutput(OutputCommit)}. If a part is absent right after the manifest's PUT,
+     * {@code isCurrentLeader} decides: with true, a user is moving the new output, and the
+     * publication has succeeded; with false, the manifest may be stale, and is withdrawn.
+     */
+    public void publishOutput(OutputCommit commit, BooleanSupplier isCurrentLeader)
+            throws IOException {
         if (StorageUris.isS3Uri(commit.outputUri())) {
-            publishManifest(commit);
+            publishManifest(commit, isCurrentLeader);
         } else {
             DirectoryObjectStore.runOperation(
                     commit.outputUri(), directory -> publishDirectory(commit, directory));
@@ -111,7 +122,8 @@ public final class OutputPublisher {
                 .collect(Collectors.toSet());
     }
 
-    private void publishManifest(OutputCommit commit) throws IOException {
+    private void publishManifest(OutputCommit commit, BooleanSupplier isCurrentLeader)
+            throws IOException {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest manifest = OutputManifest.createManifest(commit, outputUri);
@@ -141,6 +153,9 @@ public final class OutputPublisher {
         try {
             checkParts(commit, manifest, outputUri);
         } catch (ObjectNotFoundException e) {
+            if (isCurrentLeader.getAsBoolean()) {
+                return;
+            }
             Optional<ObjectInfo> version = store.findObject(manifestUri);
             if (version.isPresent() && isPublished(outputUri, manifest)) {
                 store.deleteVersion(version.get());

@@ -18,6 +18,7 @@ import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SkewedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;
+import io.spotline.testsupport.Conditions;
 import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -142,6 +143,24 @@ class FailureModesIT {
 
         assertThat(cluster.store.findObject(manifestUri)).isEmpty();
         cluster.store.putBytes(manifestUri, manifest);
+        cluster.awaitCorrectOutput(jobId);
+    }
+
+    @Test
+    void completesJobWhosePartIsMovedAsSoonAsTheManifestExists() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_AFTER));
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+        String partUri = cluster.store.listObjects(OUTPUT_URI + "/_parts/").getFirst().uri();
+        byte[] part = cluster.store.readBytes(partUri);
+
+        cluster.store.deleteObject(partUri);
+        cluster.storeFaults.releaseAllRequests();
+
+        cluster.awaitState(jobId, JobStates.COMPLETED);
+        cluster.store.putBytes(partUri, part);
         cluster.awaitCorrectOutput(jobId);
     }
 

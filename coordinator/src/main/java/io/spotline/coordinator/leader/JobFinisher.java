@@ -119,7 +119,7 @@ final class JobFinisher {
     private Optional<Failure> publishOutput(OutputCommit commit) throws InterruptedException {
         while (true) {
             try {
-                publisher.publishOutput(commit);
+                publisher.publishOutput(commit, () -> isLeadingJob(commit.jobId()));
                 return Optional.empty();
             } catch (OutputConflictException | ObjectNotFoundException | ObjectChangedException e) {
                 String message = "cannot publish " + commit.outputUri() + ": " + e.getMessage();
@@ -132,6 +132,19 @@ final class JobFinisher {
                 }
                 Thread.sleep(PUBLICATION_RETRY_DELAY);
             }
+        }
+    }
+
+    /** Returns whether a quorum confirms this leader, and no leader has ended the job. */
+    private boolean isLeadingJob(long jobId) {
+        try {
+            leader.getAppender().confirmLeadership();
+            return state.isJobUnfinished(jobId);
+        } catch (IOException _) {
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 
