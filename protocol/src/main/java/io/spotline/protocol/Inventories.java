@@ -1,11 +1,13 @@
 package io.spotline.protocol;
 
+import com.google.protobuf.CodedOutputStream;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageInventory;
+import io.spotline.protocol.transport.MessageCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Shortens a registration by what the new leader already knows from the replicated records. */
 public final class Inventories {
+    /** Leaves room for the registration's other fields. */
+    private static final int MAX_INVENTORY_BYTES = MessageCodec.MAX_MESSAGE_BYTES - (4 << 20);
+
     private Inventories() {}
+
+    /** Returns the tail of {@code partitions} without which a registration fits in one message. */
+    public static List<PartitionInfo> listExcessPartitions(List<PartitionInfo> partitions) {
+        long inventoryBytes = 0;
+        for (int index = 0; index < partitions.size(); index++) {
+            inventoryBytes +=
+                    CodedOutputStream.computeMessageSize(
+                            Registration.PARTITIONS_FIELD_NUMBER, partitions.get(index));
+            if (inventoryBytes > MAX_INVENTORY_BYTES) {
+                return partitions.subList(index, partitions.size());
+            }
+        }
+        return List.of();
+    }
 
     /** Returns the completed stages of the jobs that have not ended, for an invitation. */
     public static List<CompletedStages> listCompletedStages(Iterable<MetadataRecord> records) {

@@ -10,13 +10,34 @@ import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageInventory;
+import io.spotline.protocol.transport.MessageCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InventoriesTest {
     private static final CompletedStages COMPLETED_STAGES =
             CompletedStages.newBuilder().setJobId(7).addStageIndexes(1).build();
+
+    @Test
+    void fitsRegistrationInOneMessageWithoutTheExcessPartitions() {
+        PartitionInfo partition =
+                PartitionInfo.newBuilder()
+                        .setKey(PartitionKey.newBuilder().setJobId(7).setPartitionIndex(1000))
+                        .setDigest(-1)
+                        .setStoredBytes(1 << 20)
+                        .build();
+        List<PartitionInfo> partitions = Collections.nCopies(4_000_000, partition);
+
+        int keptCount = partitions.size() - Inventories.listExcessPartitions(partitions).size();
+
+        Registration.Builder registration = Registration.newBuilder();
+        Inventories.addPartitions(registration, partitions.subList(0, keptCount), List.of());
+        assertThat(registration.build().getSerializedSize())
+                .isBetween(MessageCodec.MAX_MESSAGE_BYTES / 10 * 9, MessageCodec.MAX_MESSAGE_BYTES);
+        assertThat(Inventories.listExcessPartitions(partitions.subList(0, keptCount))).isEmpty();
+    }
 
     @Test
     void omitsStagesOfEndedJobs() {

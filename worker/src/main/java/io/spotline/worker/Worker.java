@@ -1,6 +1,7 @@
 package io.spotline.worker;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.Inventories;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Peer;
@@ -14,6 +15,7 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionAdoption;
+import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
@@ -327,8 +329,23 @@ public final class Worker implements AutoCloseable {
             if (unreportedCrash != null) {
                 registration.setCrash(unreportedCrash);
             }
+            deleteExcessPartitions();
             dispatcher.describeState(registration, completedStages);
             return registration;
+        }
+
+        /** The leader rebuilds them. An oversized registration would be repeated without end. */
+        private void deleteExcessPartitions() {
+            List<PartitionId> excessIds =
+                    Inventories.listExcessPartitions(partitions.listPartitions()).stream()
+                            .map(info -> PartitionId.fromKey(info.getKey()))
+                            .toList();
+            if (!excessIds.isEmpty()) {
+                LOG.warn(
+                        "Deleting {} partitions that do not fit in a registration",
+                        excessIds.size());
+                partitions.deletePartitions(excessIds);
+            }
         }
 
         @Override
