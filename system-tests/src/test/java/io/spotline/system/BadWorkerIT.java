@@ -155,13 +155,16 @@ class BadWorkerIT extends WorkerFaultFixture {
 
     @Test
     void givesHangingCommandASecondAttempt() throws Exception {
-        startCluster();
+        // With one slot, a second task is queued behind the hanging one. Two unfinished tasks of 12
+        // are too many for the rule that duplicates the tail of a stage.
+        cluster = new TestCluster(directory, getClass().getSimpleName(), 4, 1);
+        String script = "if mkdir \"$0/first\"; then echo $$ >\"$0/pid\"; exec sleep 600; fi; cat";
 
         String jobId =
-                submitScript(
-                        "if mkdir \"$0/first\"; then echo $$ >\"$0/pid\"; exec sleep 600; fi; cat");
+                cluster.submitJob(
+                        ShellPipeJob.class, Map.of("count", "12", "script", script), OUTPUT_URI);
 
-        awaitNumbers(jobId, TASK_COUNT);
+        awaitNumbers(jobId, 12);
         awaitExit(Long.parseLong(Files.readString(getControlFile("pid")).strip()));
     }
 

@@ -42,12 +42,20 @@ final class TestCluster implements AutoCloseable {
 
     /** The process logs are kept in {@code target/cluster-logs/<name>/<cluster>}. */
     TestCluster(Path directory, String name, String... workerArguments) throws Exception {
+        this(directory, name, WORKER_COUNT, 2, workerArguments);
+    }
+
+    TestCluster(
+            Path directory, String name, int workerCount, int coreCount, String... workerArguments)
+            throws Exception {
         this.directory = directory;
         controlDirectory = Files.createDirectory(directory.resolve("control"));
         jobsJar = TestFiles.createJobsJar(directory);
         new Launcher(directory).checkCommand("create-cache");
         ClusterConfig config =
-                new ClusterConfig().setWorkerSlots(0, WORKER_COUNT).addWorkerArgument("--cores=2");
+                new ClusterConfig()
+                        .setWorkerSlots(0, workerCount)
+                        .addWorkerArgument("--cores=" + coreCount);
         (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))
                 .forEach(config::addWorkerArgument);
         processes = LocalCluster.startTemporaryCluster(directory, config);
