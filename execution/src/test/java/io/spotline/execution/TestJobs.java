@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** Runs jobs in temporary directories. */
 public final class TestJobs {
     public static final Options LARGE_BUDGET = new Options(2, 256 << 20, Compression.NONE);
-    public static final Options TINY_BUDGET = new Options(3, 32 << 10, Compression.LZ4);
+    public static final Options TINY_BUDGET = new Options(3, 32 << 10, Compression.ADAPTIVE);
 
     /** The lines of each output, and every partition. */
     public record Result(Map<String, List<String>> outputs, List<PartitionInfo> partitions) {

@@ -207,7 +207,7 @@ public record WorkerConfig(
             return this;
         }
 
-        /** Sets the codec of partition files. The default is LZ4, and none on loopback. */
+        /** Sets the codec of partition files. The default is ADAPTIVE, and none on loopback. */
         public Builder setCompression(Compression compression) {
             this.compression = compression;
             return this;
@@ -232,7 +232,7 @@ public record WorkerConfig(
             InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
             return address != null && address.isLoopbackAddress()
                     ? Compression.NONE
-                    : Compression.LZ4;
+                    : Compression.ADAPTIVE;
         }
 
         public WorkerConfig buildConfig() {

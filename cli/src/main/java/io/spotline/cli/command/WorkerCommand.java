@@ -121,8 +121,8 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Option(
             names = "--compression",
-            paramLabel = "none|lz4|zstd",
-            description = "The codec of partition files. Default: lz4, and none on loopback.")
+            paramLabel = "none|lz4|zstd|adaptive",
+            description = "The codec of partition files. Default: adaptive, and none on loopback.")
     private @Nullable Compression compression;
 
     @Option(

@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
  *  4  int32   stored length of the payload
  *  8  int32   raw length of the payload
  * 12  uint16  bucket index
- * 14  uint8   ordinal of the {@link Compression}
+ * 14  uint8   ordinal of the {@link BlockEncoding}
  * 15  uint8   format version
  * </pre>
  */
@@ -21,7 +21,7 @@ public final class BlockFormat {
     static final int STORED_LENGTH_OFFSET = 4;
     static final int RAW_LENGTH_OFFSET = 8;
     static final int BUCKET_OFFSET = 12;
-    static final int COMPRESSION_OFFSET = 14;
+    static final int ENCODING_OFFSET = 14;
     static final int VERSION_OFFSET = 15;
     static final int MAX_PAYLOAD_BYTES = ByteWriter.MAX_RECORD_BYTES + (1 << 20);
 

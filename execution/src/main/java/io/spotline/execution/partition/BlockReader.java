@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 
 /** Reads and verifies consecutive blocks. The getters describe the next unread block. */
 public final class BlockReader {
-    private static final Compression[] COMPRESSIONS = Compression.values();
+    private static final BlockEncoding[] ENCODINGS = BlockEncoding.values();
 
     private final MemorySegment blocks;
     private final long endOffset;
@@ -35,15 +35,16 @@ public final class BlockReader {
 
     /** Writes the block's {@link #getRawLength} bytes to {@code target} and advances. */
     public void readBlock(byte[] target, int targetOffset) throws CorruptPartitionException {
-        Compression compression = COMPRESSIONS[header[BlockFormat.COMPRESSION_OFFSET]];
-        if (compression == Compression.NONE) {
+        BlockEncoding encoding = ENCODINGS[header[BlockFormat.ENCODING_OFFSET]];
+        if (encoding == BlockEncoding.NONE) {
             readStoredPayload(target, targetOffset);
             return;
         }
         int rawLength = getRawLength();
-        byte[] stored = new byte[getStoredLength()];
+        int storedLength = getStoredLength();
+        byte[] stored = new byte[storedLength + BlockEncoding.SOURCE_PADDING_BYTES];
         readStoredPayload(stored, 0);
-        int length = compression.decompress(stored, stored.length, target, targetOffset, rawLength);
+        int length = encoding.decode(stored, storedLength, target, targetOffset, rawLength);
         if (length != rawLength) {
             throw new CorruptPartitionException(
                     "A block decompresses to %d bytes instead of rawLength=%d"
@@ -96,8 +97,7 @@ public final class BlockReader {
                 || storedLength > availableBytes
                 || storedLength > rawLength
                 || rawLength > BlockFormat.MAX_PAYLOAD_BYTES
-                || Byte.toUnsignedInt(header[BlockFormat.COMPRESSION_OFFSET])
-                        >= COMPRESSIONS.length) {
+                || Byte.toUnsignedInt(header[BlockFormat.ENCODING_OFFSET]) >= ENCODINGS.length) {
             throw createException(
                     "is truncated or has an invalid header: storedLength=%d, rawLength=%d"
                             .formatted(storedLength, rawLength));

@@ -10,25 +10,20 @@ import java.util.zip.CRC32C;
 /** Packs records into blocks and writes them to a channel, which the caller owns. */
 public final class BlockWriter {
     private static final int FLUSH_BYTES = 256 << 10;
-    private static final int MIN_COMPRESSED_BLOCK_BYTES = 512;
-    private static final int MAX_PROBE_INTERVAL = 64;
 
     private final WritableByteChannel channel;
-    private final Compression compression;
+    private final BlockEncoder encoder;
     private final int targetBlockBytes;
     private byte[] buffer = new byte[16 << 10];
-    private byte[] compressed = new byte[0];
     private long flushedBytes;
     private int blockOffset;
     private int payloadLength;
     private int bucketIndex;
-    private int probeInterval = 1;
-    private int blocksUntilProbe;
 
     /** A block exceeds {@code targetBlockBytes} only if a single append does. */
     public BlockWriter(WritableByteChannel channel, Compression compression, int targetBlockBytes) {
         this.channel = channel;
-        this.compression = compression;
+        this.encoder = new BlockEncoder(compression);
         this.targetBlockBytes = targetBlockBytes;
     }
 
@@ -50,12 +45,13 @@ public final class BlockWriter {
     /** Ends the open block, if any, and returns the total size of all blocks. */
     public long endBlock() throws IOException {
         if (payloadLength > 0) {
-            int storedLength = compressPayload();
-            Compression used = storedLength < payloadLength ? compression : Compression.NONE;
+            int storedLength =
+                    encoder.encodePayload(
+                            buffer, blockOffset + BlockFormat.HEADER_BYTES, payloadLength);
             Bytes.putInt(buffer, blockOffset + BlockFormat.STORED_LENGTH_OFFSET, storedLength);
             Bytes.putInt(buffer, blockOffset + BlockFormat.RAW_LENGTH_OFFSET, payloadLength);
             Bytes.putShort(buffer, blockOffset + BlockFormat.BUCKET_OFFSET, (short) bucketIndex);
-            buffer[blockOffset + BlockFormat.COMPRESSION_OFFSET] = getCode(used);
+            buffer[blockOffset + BlockFormat.ENCODING_OFFSET] = getCode(encoder.getLastEncoding());
             buffer[blockOffset + BlockFormat.VERSION_OFFSET] = BlockFormat.VERSION;
             int blockLength = BlockFormat.HEADER_BYTES + storedLength;
             CRC32C checksum = new CRC32C();
@@ -78,35 +74,8 @@ public final class BlockWriter {
     }
 
     @SuppressWarnings("EnumOrdinal") // The ordinal is part of the format.
-    private static byte getCode(Compression compression) {
-        return (byte) compression.ordinal();
-    }
-
-    /**
-     * Compresses the payload in place if that saves a fifth of it, and returns its stored length.
-     * Each failed attempt doubles the number of blocks until the next one.
-     */
-    private int compressPayload() {
-        if (compression == Compression.NONE
-                || payloadLength < MIN_COMPRESSED_BLOCK_BYTES
-                || blocksUntilProbe-- > 0) {
-            return payloadLength;
-        }
-        int maxLength = Compression.computeMaxCompressedLength(payloadLength);
-        if (compressed.length < maxLength) {
-            compressed = new byte[Math.max(maxLength, 2 * compressed.length)];
-        }
-        int payloadOffset = blockOffset + BlockFormat.HEADER_BYTES;
-        int length = compression.compress(buffer, payloadOffset, payloadLength, compressed);
-        if (length <= 0 || length > payloadLength - payloadLength / 5) {
-            blocksUntilProbe = probeInterval;
-            probeInterval = Math.min(2 * probeInterval, MAX_PROBE_INTERVAL);
-            return payloadLength;
-        }
-        blocksUntilProbe = 0;
-        probeInterval = 1;
-        System.arraycopy(compressed, 0, buffer, payloadOffset, length);
-        return length;
+    private static byte getCode(BlockEncoding encoding) {
+        return (byte) encoding.ordinal();
     }
 
     private void writeBuffer() throws IOException {
