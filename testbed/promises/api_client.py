@@ -27,6 +27,7 @@ REPORT_FIELDS = (
     "corrupt_partition_count",
     "corrupt_checkpoint_partition_count",
     "leader_change_count",
+    "split_count",
 )
 
 

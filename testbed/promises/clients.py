@@ -11,11 +11,11 @@ import time
 import zipfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
-from promises.configuration import get_configuration
+from promises.configuration import get_configuration, list_baseline_kinds
 from promises.decision_log import decode_decision
 from promises.history import (
     FinalState,
@@ -26,6 +26,7 @@ from promises.history import (
     StoreRequest,
     Submission,
 )
+from promises.output_moves import OutputMover, get_target_uri
 from promises.outputs import (
     INNER_NAME,
     MANIFEST_NAME,
@@ -33,12 +34,9 @@ from promises.outputs import (
     OutputReader,
     list_files,
 )
-from promises.workload import (
-    CHANGED_INPUT_PATH,
-    DETERMINISTIC_JOB_KINDS,
-    Workload,
-    format_input_lines,
-)
+from promises.processes import list_live_processes
+from promises.reference import SLOW_JOB_KINDS
+from promises.workload import CHANGED_INPUT_PATH, Workload, format_input_lines
 
 CLIENT_COUNT = 3
 WORKER_COUNT = 4
@@ -49,6 +47,7 @@ FILE_TIME_TOLERANCE_SECONDS = 0.02
 # The length of the fault-free period after which an unfinished job is a violation.
 COMPLETION_TIMEOUT_SECONDS = 120
 CLEANUP_TIMEOUT_SECONDS = 20
+AUDIT_TIMEOUT_SECONDS = 5
 # Lower seeds keep the jobs with which they found the bugs in journal/promise-check.md.
 FIRST_SKEWED_JOIN_SEED = 2000
 POLICIES = (
@@ -62,6 +61,7 @@ POLICIES = (
         "copies-3",
     )
 )
+PIPE_JOB_KINDS = tuple(kind for kind in SLOW_JOB_KINDS if "pipe" in kind)
 WIDE_POLICIES = ("adaptive", "checkpoint-all", "copies-2", "copies-3")
 
 
@@ -92,6 +92,11 @@ def wait_until(is_satisfied: Callable[[], object], timeout: float) -> bool:
     return True
 
 
+def count_hanging_commands() -> int:
+    """Call only inside a run's PID namespace. See tools/number-lines."""
+    return sum(process.name == "tail" for process in list_live_processes())
+
+
 class Clients:
     def __init__(
         self, seed: int, workload: Workload, deployment: Deployment, recorder: Recorder
@@ -102,7 +107,14 @@ class Clients:
         self.deployment = deployment
         self.recorder = recorder
         self.store = workload.create_store_client(deployment.store_address)
-        self.output_reader = OutputReader(self.store)
+        expected_files = workload.read_expected_files()
+        self.output_reader = OutputReader(
+            self.store,
+            recorder.directory / "unexpected-files",
+            {digest for files in expected_files.values() for digest in files.values()},
+        )
+        self.output_mover = OutputMover(self.store, recorder)
+        self.worker_count = WORKER_COUNT
         self.requests = workload.read_requests()
         self.submissions: dict[str, Submission] = {}
         self.submissions_by_job_id: dict[str, Submission] = {}
@@ -117,7 +129,7 @@ class Clients:
                 seed,
                 deployment.clock_tolerance,
                 WORKER_COUNT * SLOTS_PER_WORKER,
-                workload.read_expected_files(),
+                expected_files,
                 stages,
                 deployment.store_directory is not None,
             )
@@ -147,8 +159,8 @@ class Clients:
         if roles != ["follower"] * (len(api.addresses) - 1) + ["leader"]:
             errors.append(f"the coordinators have roles={roles}")
         workers = cluster.get("workers", [])
-        if len(workers) != WORKER_COUNT:
-            errors.append(f"worker_count={len(workers)}, expected {WORKER_COUNT}")
+        if len(workers) != self.worker_count:
+            errors.append(f"worker_count={len(workers)}, expected {self.worker_count}")
         return errors + [
             f"a worker is not idle and empty: {worker}"
             for worker in workers
@@ -264,6 +276,14 @@ class Clients:
         )
         if key.startswith(self.configuration.large_job_clients):
             submission.kind = self.configuration.large_job_kind
+        if self.configuration.has_slow_jobs and generator.random() < 0.75:
+            submission.kind = generator.choice(SLOW_JOB_KINDS + PIPE_JOB_KINDS)
+            submission.delay_millis = generator.choice([10, 20, 40, 40, 100, 200])
+            if submission.delay_millis == 200 and generator.random() < 0.7:
+                # Tasks with over 4 s left store and copy their pieces.
+                submission.policy = "adaptive"
+        if self.configuration.has_user_faults and generator.random() < 0.09:
+            submission.kind = generator.choice(["exiting", "killed", "salted"])
         if submission.kind == "wide":
             submission.delay_millis = 0
             submission.policy = generator.choice(WIDE_POLICIES)
@@ -301,6 +321,10 @@ class Clients:
             key = f"client{client_index}-job{job_index}"
             generator = random.Random(f"{self.seed}-{key}")
             submission = self.choose_submission(generator, key)
+            job_index += 1
+            if self.configuration.has_user_faults and generator.random() < 0.2:
+                self.run_job_and_move_output(apis[0], generator, submission)
+                continue
             reuse_probability = 0.1 if previous_state == "completed" else 0.7
             if generator.random() < reuse_probability and previous_uri:
                 submission.output_uri = previous_uri
@@ -318,7 +342,15 @@ class Clients:
                 states = list(executor.map(self.run_job, apis, generators, submissions))
             previous_state = "completed" if "completed" in states else states[0]
             previous_uri = "" if previous_state == "refused" else submission.output_uri
-            job_index += 1
+
+    def run_job_and_move_output(
+        self, api: ApiClient, generator: random.Random, submission: Submission
+    ) -> None:
+        submission.output_uri = f"s3://output/{submission.key}"
+        if self.run_job(api, generator, submission) == "completed":
+            output = self.record_output(submission.output_uri)
+            if output and output.job_id and self.accepts_new_jobs:
+                self.output_mover.start_move(output)
 
     def run_last_job(self) -> None:
         """Run a job that needs every worker, in the fault-free period."""
@@ -363,11 +395,10 @@ class Clients:
 
     def run_baseline(self) -> dict[str, dict[str, str]]:
         """Run deterministic jobs without faults. Return their and earlier jobs' digests."""
-        self.start_fault_free_period()
         api = self.create_api_client()
         expected_files = self.workload.read_expected_files()
-        large_job_kind = self.configuration.large_job_kind
-        for kind in [large_job_kind] if large_job_kind else DETERMINISTIC_JOB_KINDS:
+        for kind in list_baseline_kinds(self.configuration):
+            self.start_fault_free_period()
             submission = Submission(
                 kind, kind, f"s3://output/{kind}", "lineage", 1, 0, time.time()
             )
@@ -378,6 +409,11 @@ class Clients:
                 raise RuntimeError(
                     f"the failure-free run of kind={kind} has state={state!r} and output={output}"
                 )
+            _, report = api.retry_call(
+                self.is_expired, "get", f"GET /v1/jobs/{job_id}", kind
+            )
+            if report.get("split_count") and not self.configuration.large_job_kind:
+                raise RuntimeError(f"the failure-free run of kind={kind} was divided")
             expected_files[kind] = output.files
         return expected_files
 
@@ -426,6 +462,8 @@ class Clients:
 
     def record_final_state(self) -> None:
         api = self.create_api_client()
+        # After a job has used up the fault-free period, the audit must still find the leader.
+        self.deadline = max(self.deadline, time.time() + AUDIT_TIMEOUT_SECONDS)
         reports: list[Json] = []
         job_logs = {}
         for job in api.retry_call(self.is_expired, "list", "GET /v1/jobs")[1].get(
@@ -442,8 +480,14 @@ class Clients:
                 f"{entry['epoch_seconds']:.3f} {entry['message']}" for entry in entries
             ]
             self.submissions_by_job_id[job["job_id"]] = self.submissions[job["name"]]
+        self.output_mover.finish_moves()
+        moved_uris = self.output_mover.outputs_by_uri.keys()
+        for uri in moved_uris:
+            output = self.output_reader.read_output(get_target_uri(uri), self.get_kind)
+            self.recorder.record_event(replace(output, uri=uri))
         uris = sorted(
             {submission.output_uri for submission in self.submissions.values()}
+            - moved_uris
         )
         outputs = [self.output_reader.read_output(uri, self.get_kind) for uri in uris]
         for output in outputs:
@@ -467,6 +511,9 @@ class Clients:
             ),
             CLEANUP_TIMEOUT_SECONDS,
         )
+        has_commands = self.configuration.has_slow_jobs
+        if has_commands:
+            wait_until(lambda: not count_hanging_commands(), CLEANUP_TIMEOUT_SECONDS)
         self.recorder.record_event(
             FinalState(
                 time.time(),
@@ -475,6 +522,7 @@ class Clients:
                 self.find_cluster_errors(api),
                 self.list_temporary_objects(outputs),
                 self.store.list_unfinished_uploads(),
+                count_hanging_commands() if has_commands else 0,
             )
         )
         for path in self.store.list_objects("cluster/state/decisions/"):

@@ -6,6 +6,7 @@ A seed samples from the methods of `ClusterFaults`, so a new one would change ev
 import contextlib
 import time
 
+from promises.clients import wait_until
 from promises.faults import CHECKPOINTS, PARTS, PRODUCT_OBJECTS, ClusterFaults
 from promises.history import Fault
 from promises.store_client import ALL_REQUESTS
@@ -13,9 +14,28 @@ from promises.store_client import ALL_REQUESTS
 # The POST requests for these keys create and complete multipart uploads.
 UPLOADS = f"{CHECKPOINTS}|{PARTS}"
 UPLOAD_TIMEOUT_SECONDS = 12
+TRIGGER_TIMEOUT_SECONDS = 4
 
 
 class ExtendedFaults(ClusterFaults):
+    def offer_trigger(self, name: str, fault_name: str) -> None:
+        """Record the fault only if job code takes the trigger file `name`."""
+        trigger = self.recorder.trigger_directory / name
+        with self.reserve_resources(name):
+            trigger.touch()
+            wait_until(lambda: not trigger.exists(), TRIGGER_TIMEOUT_SECONDS)
+            try:
+                trigger.unlink()
+            except FileNotFoundError:
+                self.record_fault(fault_name, [])
+
+    def inject_task_crash(self) -> None:
+        method = self.generator.choice(["exit", "KILL", "SEGV"])
+        self.offer_trigger(method, f"task_crash_{method.lower()}")
+
+    def inject_hanging_command(self) -> None:
+        self.offer_trigger("hang", "hanging_command")
+
     def inject_multiple_empty_disks(self) -> None:
         """At least one member keeps its disk, so the group must repair itself."""
         count = self.generator.choice([2, *range(2, len(self.coordinators))])

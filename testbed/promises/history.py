@@ -81,6 +81,17 @@ class ProcessEvent:
 
 
 @dataclass
+class SignalEffect:
+    """Whether the kill or pause of a worker has reached its `jvm_count` JVMs."""
+
+    process: str
+    action: str
+    time: float
+    jvm_count: int
+    is_effective: bool
+
+
+@dataclass
 class Fault:
     name: str
     time: float
@@ -109,6 +120,7 @@ class FinalState:
     cluster_errors: list[str]
     temporary_objects: list[str]
     unfinished_uploads: list[str] = field(default_factory=list)
+    hanging_command_count: int = 0
 
 
 @dataclass
@@ -139,6 +151,7 @@ Event = (
     | Call
     | OutputRead
     | ProcessEvent
+    | SignalEffect
     | Fault
     | Decision
     | FinalState
@@ -155,6 +168,8 @@ class Recorder:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
+        # A file here makes the next task crash, or the next command hang.
+        self.trigger_directory = directory / "triggers"
         name = f"events-{time.time_ns()}-{os.getpid()}.jsonl"
         self.file = (directory / name).open("a", buffering=1)
         self.lock = threading.Lock()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from promises import network
 from promises.clients import STORE_PATH, WORKER_COUNT, Clients, Deployment
-from promises.configuration import get_configuration
+from promises.configuration import get_configuration, has_only_coordinator_kills
 from promises.extended_faults import ExtendedFaults
 from promises.faults import (
     ClusterFaults,
@@ -33,8 +33,7 @@ def find_libfaketime() -> Path:
 
 def choose_fault_names(seed: int) -> list[str]:
     """Enable a few kinds of fault per run, so that each occurs often in that run."""
-    if seed % 20 == 19:
-        # Only in such a run can the loss of work in a failover be detected.
+    if has_only_coordinator_kills(seed):
         return ["coordinator_kill"]
     generator = random.Random(seed)
     names = generator.sample(list_fault_names(ClusterFaults), generator.randint(3, 6))
@@ -107,6 +106,13 @@ def run_seed(
     network.run_ip_commands(["link set lo up"])
     if not uses_loopback:
         network.connect_nodes(nodes)
+    # No task can be divided on a single slot. The large jobs would take too long there.
+    has_single_slot = not fault_names and not configuration.large_job_kind
+    if has_single_slot:
+        del nodes[2 + configuration.coordinator_count :]
+        nodes[-1].slot_count = 1
+    if fault_names and configuration.misconfiguration:
+        nodes[-1].misconfigure_worker(configuration.misconfiguration)
     for node in nodes:
         node.disk_budget = configuration.worker_disk_budget
         if "clock_step" in fault_names and node.role != "store":
@@ -122,6 +128,7 @@ def run_seed(
             }
         node.start_process()
     clients = Clients(seed, workload, deployment, recorder)
+    clients.worker_count = sum(node.role == "worker" for node in nodes)
     clients.wait_for_cluster()
     if not fault_names:
         workload.expected_file.write_text(json.dumps(clients.run_baseline()))

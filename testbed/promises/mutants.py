@@ -62,8 +62,8 @@ MUTANTS = {
     ),
     "checkpoint_reads": Mutant(
         "Partition",
-        "stage.checkpointState == CheckpointState.SAVED &&",
-        "!stage.isSink() && stage.checkpointState != CheckpointState.RELEASED &&",
+        "stage.checkpoint.state == CheckpointState.SAVED &&",
+        "!stage.isSink() && stage.checkpoint.state != CheckpointState.RELEASED &&",
         "worker_step_fault,worker_kill",
     ),
     "checkpoint_retention": Mutant(
@@ -80,7 +80,7 @@ MUTANTS = {
     ),
     "no_rollback": Mutant(
         "Partition",
-        "stage.checkpointState == CheckpointState.SAVED &&",
+        "stage.checkpoint.state == CheckpointState.SAVED &&",
         "false &&",
         "worker_kill",
     ),
@@ -128,8 +128,8 @@ MUTANTS = {
     ),
     "accounting": Mutant(
         "JobReports",
-        "job.usefulMicros / 1e6",
-        "job.usefulMicros / 1e9",
+        "job.updateComputeSeconds(nowMicros)",
+        "job.updateComputeSeconds(nowMicros) / 1000",
         "coordinator_pause",
     ),
     "cleanup": Mutant(

@@ -11,12 +11,14 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from promises.clients import SLOTS_PER_WORKER, Deployment
+from promises.clients import SLOTS_PER_WORKER, Deployment, wait_until
 from promises.configuration import Configuration
-from promises.history import ProcessEvent, Recorder
+from promises.history import Fault, ProcessEvent, Recorder, SignalEffect
+from promises.processes import STOPPED_STATE, list_jvm_states
 from promises.workload import Workload
 
 NOTICE_SECONDS = 2
+SIGNAL_TIMEOUT_SECONDS = 10
 
 
 class Node:
@@ -38,10 +40,13 @@ class Node:
         self.disk = disk
         self.data_directory = disk / "data"
         self.disk_budget = Configuration.worker_disk_budget
+        self.slot_count = SLOTS_PER_WORKER
         self.workload = workload
         self.deployment = deployment
         self.recorder = recorder
         self.environment = workload.create_environment(deployment.store_address)
+        recorder.trigger_directory.mkdir(exist_ok=True)
+        self.environment["PROMISES_TRIGGERS"] = str(recorder.trigger_directory)
         self.command_prefix: Sequence[str] = ()
         self.generator = random.Random(f"{recorder.directory.name}-{name}")
         self.process: subprocess.Popen[bytes] | None = None
@@ -77,7 +82,7 @@ class Node:
             *common,
             *endpoint,
             f"--pool={self.name}",
-            f"--cores={SLOTS_PER_WORKER}",
+            f"--cores={self.slot_count}",
             "--memory=256m",
             f"--notice={NOTICE_SECONDS}s",
             f"--memory-budget={self.generator.choice(['1m', '4m', '128m'])}",
@@ -113,6 +118,7 @@ class Node:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
+                    process_group=0 if self.role == "worker" else None,
                 )
             threading.Thread(
                 target=self.supervise_process, args=[self.process], daemon=True
@@ -149,8 +155,14 @@ class Node:
                 deadline = time.monotonic() + notice_seconds
                 while process.poll() is None and time.monotonic() < deadline:
                     time.sleep(0.02)
+            jvm_count = len(list_jvm_states(process.pid))
             process.kill()
             process.wait()
+            if self.role == "worker":
+                self.record_effect("kill", process.pid, jvm_count, set())
+                # A revocation also ends the commands of tasks.
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
             self.recorder.record_event(
                 ProcessEvent(self.process_name, "stop", time.time())
             )
@@ -159,13 +171,37 @@ class Node:
         with self.lock:
             if not self.process:
                 return
-            self.process.send_signal(number)
+            if self.role != "worker":
+                self.process.send_signal(number)
+                return
             # A worker's process is a supervisor, which cannot forward SIGSTOP to its JVM.
             pid = self.process.pid
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                children = Path(f"/proc/{pid}/task/{pid}/children").read_text()
-                for child_pid in children.split():
-                    os.kill(int(child_pid), number)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, number)
+            if number == signal.SIGSTOP:
+                jvm_count = len(list_jvm_states(pid))
+                # A thread that waits for a stopped child's exec is uninterruptible.
+                self.record_effect("pause", pid, jvm_count, {STOPPED_STATE, "D"})
+
+    def record_effect(
+        self, action: str, group_id: int, jvm_count: int, expected_states: set[str]
+    ) -> None:
+        is_effective = wait_until(
+            lambda: set(list_jvm_states(group_id)) <= expected_states,
+            SIGNAL_TIMEOUT_SECONDS,
+        )
+        self.recorder.record_event(
+            SignalEffect(
+                self.process_name, action, time.time(), jvm_count, is_effective
+            )
+        )
+
+    def misconfigure_worker(self, name: str) -> None:
+        self.environment |= {
+            "missing_program": {"PATH": os.environ["PATH"]},
+            "wrong_secret": {"AWS_SECRET_ACCESS_KEY": "wrong"},
+        }[name]
+        self.recorder.record_event(Fault(name, time.time(), [self.name]))
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.data_directory, ignore_errors=True)

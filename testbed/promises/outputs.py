@@ -25,8 +25,13 @@ def list_files(directory: Path) -> dict[str, Path]:
 
 
 class OutputReader:
-    def __init__(self, store: StoreClient) -> None:
+    def __init__(
+        self, store: StoreClient, archive_directory: Path, known_digests: set[str]
+    ) -> None:
+        """Each file whose SHA-256 is not in `known_digests` is archived under that name."""
         self.store = store
+        self.archive_directory = archive_directory
+        self.known_digests = known_digests
         self.errors_by_content: dict[str, list[str]] = {}
 
     def read_output(self, uri: str, get_kind: Callable[[str], str]) -> OutputRead:
@@ -74,6 +79,11 @@ class OutputReader:
             name: hashlib.sha256(content).hexdigest()
             for name, content in contents.items()
         }
+        for name, digest in result.files.items():
+            if digest not in self.known_digests:
+                self.known_digests.add(digest)
+                self.archive_directory.mkdir(exist_ok=True)
+                (self.archive_directory / digest).write_bytes(contents[name])
         if kind := get_kind(result.job_id):
             result.errors += self.compare_with_reference(kind, result.files, contents)
         return result

@@ -15,6 +15,12 @@ SAMPLE_FRACTION = 0.3
 REPETITION_COUNT = 20
 WIDE_PARTITION_COUNT = 7000
 
+SLOW_JOB_KINDS = tuple(
+    f"slow_{origin}_{consumer}"
+    for origin in ("source", "group", "join", "pipe")
+    for consumer in ("sums", "sampled", "indexed", "top")
+)
+
 # The lines of each output of a job, in the order of its part files.
 Outputs = dict[str, list[str]]
 
@@ -77,16 +83,20 @@ def compare_chain(outputs: Outputs) -> dict[str, bool]:
     }
 
 
+def is_sum_correct(value: float, group: list[Row]) -> bool:
+    return math.isclose(
+        value,
+        math.fsum(row.value for row in group),
+        rel_tol=0,
+        abs_tol=len(group) * 2**-52 * math.fsum(abs(row.value) for row in group),
+    )
+
+
 def are_sums_correct(lines: list[str]) -> bool:
     groups = group_rows(generate_rows(), lambda row: row.key)
     sums = dict(line.rsplit("\t", 1) for line in lines)
     return len(lines) == len(groups) and all(
-        math.isclose(
-            float(sums.get(group[0].format_line(), "nan")),
-            math.fsum(row.value for row in group),
-            rel_tol=0,
-            abs_tol=len(group) * 2**-52 * math.fsum(abs(row.value) for row in group),
-        )
+        is_sum_correct(float(sums.get(group[0].format_line(), "nan")), group)
         for group in groups.values()
     )
 
@@ -177,6 +187,37 @@ def compare_wide(outputs: Outputs) -> dict[str, bool]:
     return {"final": sorted(outputs["final"]) == sorted(lines)}
 
 
+def compare_slow(outputs: Outputs) -> dict[str, bool]:
+    """Check what holds for any order of rows. The undivided run fixes the order."""
+    rows = generate_rows()
+    groups = group_rows(rows, lambda row: row.key % 101)
+    ((name, lines),) = outputs.items()
+    fields = [line.split("\t") for line in lines]
+    if name == "indexed" and [int(row.pop(0)) for row in fields] != list(
+        range(ROW_COUNT)
+    ):
+        return {}
+    pairs = [(int(row[0]), int(row[1])) for row in fields]
+    if len({(row.id, row.key) for row in rows}.intersection(pairs)) != len(pairs):
+        return {}
+    deviation = math.sqrt(ROW_COUNT * SAMPLE_FRACTION * (1 - SAMPLE_FRACTION))
+    return {
+        "indexed": True,
+        "sampled": abs(len(pairs) - ROW_COUNT * SAMPLE_FRACTION) < 5 * deviation,
+        "top": sorted((key % 101, row_id % 3) for row_id, key in pairs)
+        == [
+            (key, rank)
+            for key, group in sorted(groups.items())
+            for rank in sorted(row.id % 3 for row in group)[:2]
+        ],
+        "sums": name == "sums"
+        and sorted(key % 101 for _, key in pairs) == sorted(groups)
+        and all(
+            is_sum_correct(float(row[3]), groups[int(row[1]) % 101]) for row in fields
+        ),
+    }
+
+
 def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
     """Return a description of each difference between `outputs` and the reference."""
     compare_outputs = {
@@ -187,6 +228,7 @@ def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
         "nondeterministic": compare_nondeterministic,
         "large_objects": compare_large_objects,
         "wide": compare_wide,
+        **dict.fromkeys(SLOW_JOB_KINDS, compare_slow),
     }.get(kind)
     if compare_outputs is None:
         return [f"a job of kind={kind} has no valid output"]

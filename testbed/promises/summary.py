@@ -30,7 +30,21 @@ def count_events(timeline: Timeline) -> Counter[str]:
     counts.update(
         f"refusal.{call.code}" for call in timeline.calls if call.status == 409
     )
+    for effect in timeline.signal_effects:
+        counts[f"signaled_jvms.{effect.action}"] += effect.jvm_count
     for job in timeline.jobs:
+        counts.update(
+            f"job_code.{event.step.lower()}"
+            for event in job.task_events
+            if event.step.startswith("crash_")
+        )
+        counts["quarantines"] += sum(
+            "quarantining" in line
+            for line in timeline.final_state.job_logs.get(job.submission.key, [])
+        )
+        if job.get_final_state() == "completed" and job.final_report.get("split_count"):
+            counts[f"divided.{job.submission.kind}"] += 1
+            counts["divided_jobs"] += 1
         counts[f"job.{job.get_final_state()}"] += 1
         counts[f"kind.{job.submission.kind}.{job.get_final_state()}"] += 1
         counts["task_attempts"] += sum(
@@ -67,7 +81,8 @@ def format_result(result: Json) -> str:
     verdict = "FAILED" if result["violations"] else "passed"
     lines = [
         f"seed={result['seed']} {verdict}: "
-        + f"{counts.get('job.completed', 0)} jobs completed; faults: {' '.join(fault_names)}"
+        + f"{counts.get('job.completed', 0)} jobs completed, {counts.get('divided_jobs', 0)} of them divided; "
+        + f"faults: {' '.join(fault_names)}"
     ]
     for name, messages in result["violations"].items():
         lines += [

@@ -17,6 +17,7 @@ from promises.history import (
     OutputRead,
     ProcessEvent,
     Settings,
+    SignalEffect,
     StoreRequest,
     Submission,
     TaskEvent,
@@ -142,6 +143,16 @@ class CheckTest(unittest.TestCase):
 
     def test_rejects_second_manifest(self) -> None:
         self.assert_violation("commit_protocol", "written 2 times", self.publication)
+
+    def test_accepts_only_the_users_deletion_of_moved_part(self) -> None:
+        path = f"output/job/{PART}"
+        self.events += [
+            Fault("output_move", 25, [path], 1),
+            create_request("DELETE_OBJECT", path, 25.5),
+        ]
+        self.assertEqual({}, find_violations(History(self.events)))
+        deletion = create_request("DELETE_OBJECTS", path, 24)
+        self.assert_violation("commit_protocol", "was deleted", deletion)
 
     def test_rejects_uncommitted_object(self) -> None:
         self.output.objects = [PART.replace("/0f/", "/0e/")]
@@ -341,6 +352,18 @@ class CheckTest(unittest.TestCase):
         self.assert_violation("accounting", "wall_seconds=20")
         self.assert_violation("accounting", "compute_seconds=0.05")
 
+    def test_rejects_cancelled_job_without_compute_time(self) -> None:
+        self.final_report |= {"state": "cancelled", "compute_seconds": 0}
+        self.assert_violation("accounting", "compute_seconds=0")
+
+    def test_rejects_remaining_command(self) -> None:
+        self.final_state.hanging_command_count = 1
+        self.assert_violation("cleanup", "hanging commands")
+
+    def test_rejects_jvm_that_survives_its_supervisor(self) -> None:
+        effect = SignalEffect("worker0-1", "kill", 25, 1, False)
+        self.assert_violation("internal_errors", "still ran after a kill", effect)
+
     def test_rejects_remaining_checkpoint(self) -> None:
         self.final_state.temporary_objects.append(CHECKPOINT)
         self.assert_violation("cleanup", "remains")
@@ -376,6 +399,21 @@ class ReferenceTest(unittest.TestCase):
                 sorted(source_rows, key=lambda row: row.key % 7)
             )
             self.assertEqual(is_correct, reference.compare_ordered(outputs)["sorted"])
+
+    def test_rejects_lost_or_repeated_row_of_divided_task(self) -> None:
+        rows = reference.generate_rows()
+        for output_rows, error_count in (
+            (rows, 0),
+            (rows[1:], 1),
+            ([rows[1], *rows[1:]], 1),
+        ):
+            lines = [
+                f"{index}\t{row.format_line()}" for index, row in enumerate(output_rows)
+            ]
+            errors = reference.find_wrong_outputs(
+                "slow_join_indexed", {"indexed": lines}
+            )
+            self.assertEqual(error_count, len(errors))
 
     def test_reports_truncated_decision(self) -> None:
         self.assertNotEqual("", decode_decision(1, b"\x1a\x05\x08").error)

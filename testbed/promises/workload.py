@@ -11,17 +11,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises.history import Json
-from promises.reference import WIDE_PARTITION_COUNT, generate_rows
+from promises.reference import SLOW_JOB_KINDS, WIDE_PARTITION_COUNT, generate_rows
 from promises.store_client import REGION, StoreClient
 
 DETERMINISTIC_JOB_KINDS = ("ordered", "skewed_join", "chain", "changed_input")
 JOB_KINDS = (
     *DETERMINISTIC_JOB_KINDS,
+    *SLOW_JOB_KINDS,
+    "exiting",
+    "killed",
+    "salted",
     "nondeterministic",
     "throwing",
     "large_objects",
     "wide",
 )
+TOOL_DIRECTORY = Path(__file__).parent / "tools"
 CHANGED_INPUT_PATH = "mutable/rows.tsv"
 # A source has sqrt(bytes / 32 KiB) tasks, and one file gets one split less than that.
 SPARSE_FILE_BYTES = (WIDE_PARTITION_COUNT + 1) ** 2 * 32768
@@ -71,7 +76,7 @@ class Workload:
     def create_environment(self, store_address: str) -> dict[str, str]:
         """Return the whole environment of a Spotline process."""
         return {
-            "PATH": os.environ["PATH"],
+            "PATH": f"{TOOL_DIRECTORY}:{os.environ['PATH']}",
             "JAVA_HOME": os.environ["JAVA_HOME"],
             "AWS_ACCESS_KEY_ID": "checker",
             "AWS_SECRET_ACCESS_KEY": self.secret_file.read_text(),
@@ -172,7 +177,7 @@ class Workload:
                         f"submit sent no request for kind={kind}: {result.stderr}"
                     )
 
-            with ThreadPoolExecutor() as executor:
+            with ThreadPoolExecutor(8) as executor:
                 list(executor.map(submit_job, JOB_KINDS))
             server.shutdown()
         self.requests_file.write_text(json.dumps(SubmissionCapture.requests))

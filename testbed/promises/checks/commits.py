@@ -70,8 +70,13 @@ def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
             continue
         prefix = uri.removeprefix("s3://") + "/"
         manifest_writes = timeline.writes.get(prefix + MANIFEST_NAME, [])
-        if len(manifest_writes) > 1:
-            yield f"{job}: the manifest was written {len(manifest_writes)} times"
+        # docs/storage.md: a former leader's PUT can succeed after the manifest has moved.
+        moves = timeline.list_moves(prefix + MANIFEST_NAME)
+        write_count = sum(
+            all(write.end < move.time for move in moves) for write in manifest_writes
+        )
+        if write_count > 1:
+            yield f"{job}: the manifest was written {write_count} times"
         publication_time = min(
             [read.end + timeline.tolerance for read in reads]
             + [write.start for write in manifest_writes]
@@ -96,7 +101,10 @@ def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
             yield f"{job}: the manifest's objects differ from those of the commit record"
         published = {prefix + name for name in [MANIFEST_NAME, *objects]}
         for deletion in timeline.deletions:
-            if deletion.path in published:
+            if deletion.path in published and not any(
+                move.time <= deletion.start <= move.time + move.value
+                for move in timeline.list_moves(deletion.path)
+            ):
                 yield f"{job}: the published object {deletion.path} was deleted"
 
 

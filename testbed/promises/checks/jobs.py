@@ -11,6 +11,9 @@ from promises.workload import CHANGED_INPUT_PATH
 # What the failure of a job that may fail has to name.
 EXPECTED_FAILURES = {
     "throwing": "throwing-filter",
+    "exiting": "crashing-filter",
+    "killed": "crashing-filter",
+    "salted": "salted-filter",
     "nondeterministic": "random-tag",
     "changed_input": CHANGED_INPUT_PATH,
 }

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
-from promises.checks.timeline import Timeline
+from promises.checks.timeline import Job, Timeline
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
@@ -98,13 +98,25 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
     clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
     tolerance = WALL_TIME_TOLERANCE_SECONDS + 2 * max(clock_steps, default=0)
     for job in timeline.jobs:
-        if job.get_final_state() != "completed":
+        state = job.get_final_state()
+        if state not in TERMINAL_STATES:
             continue
-        max_wall_seconds = job.get_first_reply_time("completed") - job.submission.time
+        max_wall_seconds = job.get_first_reply_time(state) - job.submission.time
+        # The tasks of a cancelled or failed job can outlast it.
+        cutoff_time = max(
+            (
+                call.start
+                for call, report in job.observations
+                if report["state"] == "running"
+            ),
+            default=-math.inf,
+        )
         finish_times: dict[tuple[int, int], float] = {}
         for event in job.task_events:
             task = (job.find_stage(event.operator), event.partition_index)
-            if event.step == "end":
+            if event.step == "end" and (
+                state == "completed" or event.time < cutoff_time
+            ):
                 finish_times[task] = min(event.time, finish_times.get(task, math.inf))
         min_wall_seconds = (
             max(finish_times.values(), default=0) - job.get_first_reply_time()
@@ -138,6 +150,8 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
             if (request.operation, request.path) == ("CREATE_UPLOAD", path)
         ]
         remainders.append((f"the multipart upload of {path}", creations))
+    if count := timeline.final_state.hanging_command_count:
+        yield f"{count} hanging commands have outlived their jobs"
     for path, writes in remainders:
         job = next(
             (job for job_id, job in timeline.jobs_by_id.items() if job_id in path), None
@@ -165,6 +179,9 @@ def check_internal_errors(timeline: Timeline) -> Iterator[str]:
     for event in timeline.process_events:
         if event.step == "exit" and event.process.split("-")[0] not in damaged_nodes:
             yield f"{event.process} exited: {event.detail}"
+    for effect in timeline.signal_effects:
+        if not effect.is_effective:
+            yield f"the JVM of {effect.process} still ran after a {effect.action}"
     for call in timeline.calls:
         if call.code == "internal_error":
             yield f"{call.operation} got internal_error at {call.address}: {call.message}"

@@ -14,6 +14,7 @@ from promises.history import (
     OutputRead,
     ProcessEvent,
     Settings,
+    SignalEffect,
     StoreRequest,
     Submission,
     TaskEvent,
@@ -107,6 +108,7 @@ class Timeline:
         self.tolerance = self.settings.clock_tolerance
         self.calls = history.select_events(Call)
         self.faults = history.select_events(Fault)
+        self.signal_effects = history.select_events(SignalEffect)
         self.output_reads = history.select_events(OutputRead)
         self.process_events = sorted(
             history.select_events(ProcessEvent), key=lambda event: event.time
@@ -183,6 +185,12 @@ class Timeline:
 
     def select_faults(self, *names: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.name in names]
+
+    def list_moves(self, path: str) -> list[Fault]:
+        """Return the periods in which the user moved the object at `path`."""
+        return [
+            move for move in self.select_faults("output_move") if path in move.targets
+        ]
 
     def was_store_restarted(self, after: float) -> bool:
         return any(

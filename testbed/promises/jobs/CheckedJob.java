@@ -18,6 +18,10 @@ public final class CheckedJob implements Job {
             return new Row(id, newKey, value, payload);
         }
 
+        Row addValue(Row other) {
+            return new Row(id, key, value + other.value, payload);
+        }
+
         String formatLine() {
             CRC32 checksum = new CRC32();
             checksum.update(payload.getBytes(StandardCharsets.UTF_8));
@@ -37,6 +41,11 @@ public final class CheckedJob implements Job {
                         pipeline.getArgument("tag"),
                         Long.parseLong(pipeline.getArgument("delay_millis")));
         String kind = pipeline.getArgument("kind");
+        if (kind.startsWith("slow_")) {
+            String[] names = kind.split("_", -1);
+            SlowJobs.defineJob(pipeline, names[1], names[2], log);
+            return;
+        }
         String input = pipeline.getArgument("input");
         Dataset<Row> source =
                 kind.equals("wide")
@@ -49,6 +58,9 @@ public final class CheckedJob implements Job {
             case "chain", "changed_input" -> defineChain(rows, log);
             case "nondeterministic" -> defineNondeterministic(rows, log);
             case "throwing" -> defineThrowing(rows, log);
+            case "exiting" -> defineCrashing(rows, log, "exit");
+            case "killed" -> defineCrashing(rows, log, "KILL");
+            case "salted" -> defineSalted(rows);
             case "large_objects" -> defineLargeObjects(rows, log);
             case "wide" -> defineWide(rows, log);
             default -> throw new IllegalArgumentException("kind=" + kind + " is unknown");
@@ -57,15 +69,7 @@ public final class CheckedJob implements Job {
 
     /** Every output depends on the order of records. */
     private static void defineOrdered(Dataset<Row> rows, TaskLog log) {
-        Dataset<Row> sums =
-                rows.keyByLong(Row::key)
-                        .reduceByKey(
-                                (left, right) ->
-                                        new Row(
-                                                left.id(),
-                                                left.key(),
-                                                left.value() + right.value(),
-                                                left.payload()));
+        Dataset<Row> sums = rows.keyByLong(Row::key).reduceByKey(Row::addValue);
         log.addProbe(sums, "sums").writeText("sums", row -> row.formatLine() + "\t" + row.value());
         rows.keyByLong(row -> row.key() % 101)
                 .groupByKey(String.class, CheckedJob::emitFirstValueAndOrderHash)
@@ -200,6 +204,28 @@ public final class CheckedJob implements Job {
         }
         TaskLog slowLog = new TaskLog(log.getTag(), 1000);
         mixKeys(mixKeys(mixKeys(wide, log, "mix1"), slowLog, "mix2"), slowLog, "mix3")
+                .writeText("final", Row::formatLine);
+    }
+
+    /** One row ends every JVM that processes it. */
+    private static void defineCrashing(Dataset<Row> rows, TaskLog log, String method) {
+        mixKeys(rows, log, "mix1")
+                .filter(
+                        row -> {
+                            if (row.id() == 4242) {
+                                log.crashProcess("crashing-filter", method);
+                            }
+                            return true;
+                        })
+                .named("crashing-filter")
+                .writeText("final", Row::formatLine);
+    }
+
+    /** Captures a value that differs in every process. */
+    private static void defineSalted(Dataset<Row> rows) {
+        long salt = ThreadLocalRandom.current().nextLong();
+        rows.filter(row -> (row.id() ^ salt) % 3 == 0)
+                .named("salted-filter")
                 .writeText("final", Row::formatLine);
     }
 

@@ -25,6 +25,22 @@ final class TaskLog {
         return tag;
     }
 
+    /** From 0.25 to 5 ms, so a task of {@link SlowJobs} takes up to 6 s. */
+    long getRowDelayMicros() {
+        return delayMillis * 25;
+    }
+
+    /** Logs {@code step}, and then crashes the JVM if the checker has asked for that. */
+    void logStep(String operatorName, int partitionIndex, String step) {
+        appendLine(operatorName, partitionIndex, step);
+        Crashes.takeTrigger(tag).ifPresent(method -> crashProcess(operatorName, method));
+    }
+
+    void crashProcess(String operatorName, String method) {
+        appendLine(operatorName, 0, "crash_" + method);
+        Crashes.crashProcess(method);
+    }
+
     /** Returns {@code rows} unchanged, after an operator that logs and sleeps per partition. */
     Dataset<Row> addProbe(Dataset<Row> rows, String name) {
         String operatorName = "probe-" + name;
@@ -33,7 +49,7 @@ final class TaskLog {
     }
 
     private PartitionProcessor<Row, Row> createProbe(String operatorName, int partitionIndex) {
-        appendLine(operatorName, partitionIndex, "start");
+        logStep(operatorName, partitionIndex, "start");
         return new PartitionProcessor<>() {
             @Override
             public void process(Row row, Emitter<Row> output) {
