@@ -5,7 +5,6 @@ import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Predicts when each slot of some workers will have finished the attempts that it has now. */
@@ -36,8 +35,25 @@ final class SlotForecast {
             }
             Arrays.stream(busyMicros).forEach(micros -> slots.add(new Slot(worker, micros)));
         }
-        slots.sort(Comparator.comparingLong(Slot::busyMicros));
-        return slots;
+        return sortSlots(slots);
+    }
+
+    /** Sorts primitive keys, because a large fleet's slots are sorted in most passes. */
+    private static List<Slot> sortSlots(List<Slot> slots) {
+        int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots.size());
+        long[] keys = new long[slots.size()];
+        Arrays.setAll(
+                keys,
+                index ->
+                        Math.min(slots.get(index).busyMicros, Long.MAX_VALUE >> indexBits)
+                                        << indexBits
+                                | index);
+        Arrays.sort(keys);
+        List<Slot> sortedSlots = new ArrayList<>(keys.length);
+        for (long key : keys) {
+            sortedSlots.add(slots.get((int) (key & ((1L << indexBits) - 1))));
+        }
+        return sortedSlots;
     }
 
     private static int findMinIndex(long[] values) {
