@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Gives each class of failure its response.
  *
  * <ul>
- *   <li>The task's own: a retry on another worker; the third fails the job.
+ *   <li>The task's own: a retry on another worker; the third worker fails the job.
  *   <li>The worker's: a retry on another worker; the job fails if no worker can run the task.
  *   <li>The store's, or a preemption: retries with backoff while the job is reported as stalled.
  *   <li>A revocation: a retry, which never counts.
@@ -80,15 +80,22 @@ public final class FailureHandler {
         switch (kind) {
             case FAILURE_KIND_FATAL ->
                     failJob(task, failure, failures.taskFaults.addRange(attempt.range));
-            case FAILURE_KIND_TASK -> countTaskFault(task, attempt.range, failure);
+            case FAILURE_KIND_TASK -> countTaskFault(task, attempt.range, worker, failure);
             case FAILURE_KIND_WORKER -> countWorkerFault(task, failure);
             default -> {}
         }
     }
 
-    private void countTaskFault(Task task, PositionRange range, Failure failure) {
-        int faultCount = getFailures(task).taskFaults.addRange(range);
-        if (faultCount >= MAX_TASK_FAULT_COUNT) {
+    private void countTaskFault(
+            Task task, PositionRange range, WorkerState worker, Failure failure) {
+        TaskFailures failures = getFailures(task);
+        int faultCount = failures.taskFaults.addRange(range);
+        failures.taskFaultWorkers.add(worker);
+        // Repeated faults on one worker can be that worker's own.
+        boolean isConfirmed =
+                failures.taskFaultWorkers.size() >= MAX_TASK_FAULT_COUNT
+                        || failures.taskFaultWorkers.containsAll(fleet.getWorkersByLoad());
+        if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }
     }
@@ -151,6 +158,7 @@ public final class FailureHandler {
         countTaskFault(
                 task,
                 Positions.WHOLE_TASK,
+                worker,
                 Failure.newBuilder()
                         .setMessage(message + " during " + describeTask(task))
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))
@@ -219,6 +227,16 @@ public final class FailureHandler {
      * without a failure in the task's stage, and with the fewest failures of this task.
      */
     boolean acceptsRetry(WorkerState worker, Task task) {
+        return acceptsRetry(worker, task, null);
+    }
+
+    /** Like {@link #acceptsRetry}, but a duplicate never waits for its original's worker. */
+    boolean acceptsDuplicate(WorkerState worker, Attempt original) {
+        return worker != original.worker && acceptsRetry(worker, original.task, original.worker);
+    }
+
+    private boolean acceptsRetry(
+            WorkerState worker, Task task, @Nullable WorkerState excludedWorker) {
         TaskFailures failures = task.failures;
         if (failures == null) {
             return true;
@@ -229,7 +247,11 @@ public final class FailureHandler {
         int suspicion = rankSuspicion(worker, task, failures);
         return suspicion == 0
                 || fleet.getWorkersByLoad().stream()
-                        .noneMatch(other -> rankSuspicion(other, task, failures) < suspicion);
+                        .noneMatch(
+                                other ->
+                                        other != excludedWorker
+                                                && rankSuspicion(other, task, failures)
+                                                        < suspicion);
     }
 
     private static int rankSuspicion(WorkerState worker, Task task, TaskFailures failures) {

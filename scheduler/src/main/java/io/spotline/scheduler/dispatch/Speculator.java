@@ -167,7 +167,9 @@ public final class Speculator {
         }
         long elapsedMicros = outbox.getNowMicros() - sinceMicros;
         if (stage.results.count == 0) {
-            return stage.attempts.size() == 1 && elapsedMicros > FIRST_TASK_HANGING_MICROS;
+            return elapsedMicros > FIRST_TASK_HANGING_MICROS
+                    && stage.attempts.stream()
+                            .allMatch(other -> other == attempt || other.isAwaitingPieces);
         }
         return elapsedMicros
                 > MIN_STRAGGLER_MICROS
@@ -186,9 +188,8 @@ public final class Speculator {
             if (worker.load >= worker.slotCount) {
                 return null;
             }
-            if (worker != attempt.worker
-                    && failures.acceptsJob(worker, attempt.task.stage.job)
-                    && failures.acceptsRetry(worker, attempt.task)
+            if (failures.acceptsJob(worker, attempt.task.stage.job)
+                    && failures.acceptsDuplicate(worker, attempt)
                     && verifier.acceptsWorker(worker, attempt.task)) {
                 return worker;
             }

@@ -72,6 +72,35 @@ class FailureHandlingTest {
     }
 
     @Test
+    void repeatedTaskFaultsOnOneWorkerDoNotFailTheJob() {
+        startJob(3, 1);
+
+        // The store's failures make the healthy workers as suspect as the broken one.
+        for (int step = 0; step < 12; step++) {
+            Lease lease = cluster.leases.getFirst();
+            cluster.failTask(
+                    lease,
+                    lease.workerId() == 1 ? FAILURE_KIND_TASK : FailureKind.FAILURE_KIND_STORE,
+                    "failure");
+            cluster.advanceTime(10_000_000);
+            assertThat(cluster.findFailure()).isEmpty();
+        }
+    }
+
+    @Test
+    void duplicatesHangingAttemptAgainAfterItsDuplicateHasFailed() {
+        startJob(2, 1);
+        Lease original = cluster.leases.getFirst();
+        cluster.startTask(original);
+        cluster.advanceTime(200_000_000);
+
+        cluster.failTask(cluster.leases.getLast(), FailureKind.FAILURE_KIND_PREEMPTED, "full");
+        cluster.advanceTime(20_000_000);
+
+        assertThat(cluster.leases).hasSize(2).contains(original);
+    }
+
+    @Test
     void failsJobThatNoWorkerCanRun() {
         startJob(2, 1);
 

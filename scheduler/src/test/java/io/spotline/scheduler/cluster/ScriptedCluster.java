@@ -1,5 +1,7 @@
 package io.spotline.scheduler.cluster;
 
+import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.HeavyBucket;
@@ -16,6 +18,7 @@ import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskFailed;
@@ -58,6 +61,9 @@ final class ScriptedCluster {
     final Map<Long, List<Transfer>> transfersByWorkerId = new LinkedHashMap<>();
     final List<PartitionKey> deletedKeys = new ArrayList<>();
     final List<LocationUpdate> locationUpdates = new ArrayList<>();
+    final List<SplitRequest> splitRequests = new ArrayList<>();
+    final List<AttemptPieces> attemptPieces = new ArrayList<>();
+    DivisionKind division = DivisionKind.DIVISION_KIND_NONE;
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
     long partitionBytes = 1000;
@@ -129,6 +135,7 @@ final class ScriptedCluster {
                     graph.addStagesBuilder()
                             .setName("s" + index)
                             .addOperatorNames("operator" + index)
+                            .setDivision(division)
                             .setFixedTaskCount(taskCount);
             stage.setOutputKind(index == stageCount - 1 ? OutputKind.OUTPUT_KIND_SINK : outputKind);
             if (index == 0) {
@@ -253,6 +260,8 @@ final class ScriptedCluster {
                                     message.getCancelledAttemptIdsList()
                                             .contains(lease.task().getAttemptId()));
                     locationUpdates.addAll(message.getLocationsList());
+                    splitRequests.addAll(message.getSplitsList());
+                    attemptPieces.addAll(message.getAttemptPiecesList());
                     deletedKeys.addAll(message.getDeletedPartitionsList());
                     message.getTasksList().forEach(task -> leases.add(new Lease(workerId, task)));
                     transfersByWorkerId
