@@ -81,6 +81,18 @@ class InventoriesTest {
                                 .build());
     }
 
+    @Test
+    void listsPiecesOfCompletedStagesInFull() {
+        PartitionInfo.Builder piece = createInfo(7, 1, 0).toBuilder();
+        piece.getKeyBuilder().setPieceId(-5);
+        Registration.Builder registration = Registration.newBuilder();
+
+        Inventories.addPartitions(registration, List.of(piece.build()), List.of(COMPLETED_STAGES));
+
+        assertThat(registration.getPartitionsList()).containsExactly(piece.build());
+        assertThat(registration.getStageInventoriesList()).isEmpty();
+    }
+
     private static PartitionInfo createInfo(long jobId, int stageIndex, long objectId) {
         return PartitionInfo.newBuilder()
                 .setKey(

@@ -1,7 +1,6 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
@@ -42,6 +41,13 @@ final class InvariantChecker {
         shortageStartSeconds.clear();
     }
 
+    /** A leader with fewer than three workers cannot tell a broken one from a defective job. */
+    void recordReport(SimulatedWorker worker) {
+        if (worker.tasks.failureKind != null && cluster.leader.countActiveWorkers() < 3) {
+            worker.getJobs().forEach(job -> job.hasFailureCause = true);
+        }
+    }
+
     void checkMessage(LeaderMessage message) {
         for (long jobId : message.getEndedJobIdsList()) {
             require(
@@ -64,22 +70,6 @@ final class InvariantChecker {
                     "the full location table of %s differs from its committed digests",
                     stage);
         }
-    }
-
-    /**
-     * Checks that {@code pieces} are output of {@code task} from {@code firstPosition} to its end.
-     */
-    static void checkTiling(
-            SimulatedPartition task, long firstPosition, List<SimulatedPiece> pieces) {
-        long position = firstPosition;
-        for (SimulatedPiece piece : pieces) {
-            require(
-                    piece.task == task && !piece.isExtract && piece.range.getFirst() == position,
-                    "%s does not continue the output of the head that reads it",
-                    piece);
-            position = piece.range.getEnd();
-        }
-        require(position == Positions.END, "the pieces of %s end before its last position", task);
     }
 
     /** Call before {@code record} is applied. */

@@ -40,6 +40,7 @@ final class SimulatedCluster {
     final Meter meter;
     final Timeline timeline;
     final InvariantChecker checker;
+    final PieceChecker pieceChecker;
     final SimulatedLeader leader;
     final List<SimulatedWorker> workersWithEvents = new ArrayList<>();
     int unfinishedJobCount;
@@ -67,6 +68,7 @@ final class SimulatedCluster {
         meter = new Meter(clock, store);
         timeline = new Timeline(this);
         checker = new InvariantChecker(this);
+        pieceChecker = new PieceChecker(this);
         leader = new SimulatedLeader(this, schedulerFactory);
         workersBySlot = new SimulatedWorker[fleet.workerCount()];
         if (!scenario.statistics().equals(RevocationStatistics.getDefaultInstance())) {

@@ -87,6 +87,15 @@ final class SimulatedLeader {
                 .orElse(RevocationStatistics.getDefaultInstance());
     }
 
+    /** Returns the number of registered workers that do not drain. */
+    long countActiveWorkers() {
+        return scheduler == null
+                ? 0
+                : scheduler.createWorkerStatuses(getEpochMicros()).stream()
+                        .filter(status -> !status.getDraining())
+                        .count();
+    }
+
     int getConnectionCount() {
         return connections.size();
     }
@@ -108,6 +117,7 @@ final class SimulatedLeader {
                                 EventQueue.toMicros(ACCOUNTING_INTERVAL_SECONDS),
                                 cluster.fleet.autoscaling()));
         cluster.checker.recordElection();
+        cluster.pieceChecker.recordElection();
         lastScheduleMicros = clock.getNowMicros() - tickMicros;
         List<StateRecord> retainedRecords = metadata.getRecordsAfter(0);
         completedStages =
@@ -176,6 +186,7 @@ final class SimulatedLeader {
     void receiveReport(Connection connection, WorkerReport report) {
         long workerId = connection.worker.workerId;
         if (connection.equals(connections.get(workerId))) {
+            cluster.checker.recordReport(connection.worker);
             deliverEvent(new SchedulerEvent.WorkerReported(workerId, report));
         }
     }
@@ -206,6 +217,7 @@ final class SimulatedLeader {
                         cluster.timeline.writeLine("scheduler: " + line.message());
             }
         }
+        cluster.pieceChecker.checkDeletions();
     }
 
     private long getEpochMicros() {
@@ -246,6 +258,7 @@ final class SimulatedLeader {
 
     private void sendMessage(long workerId, LeaderMessage message) {
         cluster.checker.checkMessage(message);
+        cluster.pieceChecker.checkMessage(workerId, message);
         cluster.timeline.recordMessage(workerId, message);
         Connection connection = connections.get(workerId);
         if (connection == null) {
@@ -320,6 +333,7 @@ final class SimulatedLeader {
         if (scheduler != null) {
             hasNewEvents = true;
             cluster.timeline.recordEvent(event);
+            cluster.pieceChecker.recordEvent(event);
             scheduler.handleEvent(getEpochMicros(), event);
         }
     }

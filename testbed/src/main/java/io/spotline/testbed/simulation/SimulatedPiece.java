@@ -3,6 +3,8 @@ package io.spotline.testbed.simulation;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A file of a divided task: the output of a range, or an extract of that range's input. */
 final class SimulatedPiece extends SimulatedPartition {
@@ -11,6 +13,9 @@ final class SimulatedPiece extends SimulatedPartition {
     final PositionRange range;
     final boolean isExtract;
     final PartitionContent content;
+
+    /** The workers that have ever reported a copy to a leader. */
+    final List<Long> reportedHolderIds = new ArrayList<>(1);
 
     SimulatedPiece(
             SimulatedPartition task,

@@ -65,7 +65,9 @@ final class SimulatedScanner implements AttemptDivider.Host {
                 worker.machine.addThreadWork(cpuSeconds),
                 () ->
                         listener.accept(
-                                worker.hasJob(task.stage.job) ? storeExtracts(ranges) : ranges));
+                                worker.getJobs().contains(task.stage.job)
+                                        ? storeExtracts(ranges)
+                                        : ranges));
     }
 
     private List<ReleasedRange> storeExtracts(List<ReleasedRange> ranges) {

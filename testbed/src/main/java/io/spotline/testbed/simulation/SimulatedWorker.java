@@ -14,6 +14,7 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.testbed.trace.Trace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,8 +81,8 @@ final class SimulatedWorker {
         return isAlive && !isPaused;
     }
 
-    boolean hasJob(SimulatedJob job) {
-        return startedJobs.contains(job);
+    Set<SimulatedJob> getJobs() {
+        return Collections.unmodifiableSet(startedJobs);
     }
 
     boolean isIdleAndEmpty() {

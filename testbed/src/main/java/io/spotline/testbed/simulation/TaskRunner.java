@@ -377,7 +377,7 @@ final class TaskRunner {
             return;
         }
         List<SimulatedPiece> pieces = head.pieceFetches.getLast().pieces;
-        InvariantChecker.checkTiling(head.partition, endPosition, pieces);
+        PieceChecker.checkTiling(head.partition, endPosition, pieces);
         head.phase = Phase.READING_PIECES;
         long byteCount = pieces.stream().mapToLong(piece -> piece.storedBytes).sum();
         double readSeconds =

@@ -3,6 +3,7 @@ package io.spotline.testbed.simulation;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.InputRange;
@@ -65,6 +66,7 @@ class InvariantCheckerTest {
         }
     }
 
+    private static final Scenario DIVIDED_CHAIN = DivisionSimulationTest.createUnevenChain(10_000);
     private static final Scenario CHECKPOINTED_CHAIN =
             SimulationTest.createChain(
                     PolicyKind.CHECKPOINT_ALL, new TraceEvent(45, Kind.REVOKE, 0, 0));
@@ -194,11 +196,51 @@ class InvariantCheckerTest {
                 UnaryOperator.identity());
     }
 
+    @Test
+    void detectsPiecesThatDoNotFollowTheHead() {
+        assertPieceViolation(
+                "does not continue the output",
+                pieces -> pieces.setFirstPosition(pieces.getFirstPosition() - 1));
+    }
+
+    @Test
+    void detectsPieceTimeThatIsCountedTwice() {
+        assertPieceViolation(
+                "count each piece once",
+                pieces -> pieces.setComputeMicros(2 * pieces.getComputeMicros()));
+    }
+
+    @Test
+    void detectsPieceOnAWorkerThatNeverHeldIt() {
+        assertPieceViolation(
+                "has never held it",
+                pieces -> pieces.getPiecesBuilder().getPeersBuilder(0).setWorkerId(99));
+    }
+
+    @Test
+    void detectsPiecesLeftAfterTheirTask() {
+        assertMessageViolation(
+                "stays on a worker", DIVIDED_CHAIN, LeaderMessage.Builder::clearDeletedPartitions);
+    }
+
+    private static void assertPieceViolation(
+            String expectedMessage, Consumer<AttemptPieces.Builder> fault) {
+        assertMessageViolation(
+                expectedMessage,
+                DIVIDED_CHAIN,
+                message -> message.getAttemptPiecesBuilderList().forEach(fault));
+    }
+
     private static void assertMessageViolation(
             String expectedMessage, Consumer<LeaderMessage.Builder> fault) {
+        assertMessageViolation(expectedMessage, CHECKPOINTED_CHAIN, fault);
+    }
+
+    private static void assertMessageViolation(
+            String expectedMessage, Scenario scenario, Consumer<LeaderMessage.Builder> fault) {
         assertViolation(
                 expectedMessage,
-                CHECKPOINTED_CHAIN,
+                scenario,
                 UnaryOperator.identity(),
                 command -> {
                     if (!(command instanceof SchedulerCommand.SendMessage send)) {

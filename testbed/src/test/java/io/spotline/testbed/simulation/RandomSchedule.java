@@ -44,7 +44,10 @@ final class RandomSchedule {
         FLAKY_TASK,
         PERMANENT_ERROR,
         NONDETERMINISM,
-        CANCELLATION
+        CANCELLATION,
+        INDIVISIBLE_STAGE,
+        HANGING_ATTEMPT,
+        BROKEN_WORKER
     }
 
     private static final double MAX_FAULT_SECONDS = 40;
@@ -164,7 +167,9 @@ final class RandomSchedule {
                     switch (fault) {
                         case PERMANENT_ERROR, NONDETERMINISM, CANCELLATION ->
                                 random.nextInt(12) == 0 ? 1 : 0;
-                        case BURST, STORE_OUTAGE, FLAKY_TASK ->
+                        case HANGING_ATTEMPT, BROKEN_WORKER ->
+                                cluster.fleet.workerCount() >= 3 && random.nextInt(5) == 0 ? 1 : 0;
+                        case BURST, STORE_OUTAGE, FLAKY_TASK, INDIVISIBLE_STAGE ->
                                 random.nextInt(3) == 0 ? random.nextInt(1, 3) : 0;
                         default -> random.nextInt(3) == 0 ? random.nextInt(1, 12) : 0;
                     };
@@ -232,6 +237,20 @@ final class RandomSchedule {
                 }
             }
             case NONDETERMINISM -> stage.isNondeterministic = true;
+            case INDIVISIBLE_STAGE -> stage.isIndivisible = true;
+            case HANGING_ATTEMPT ->
+                    worker.tasks.getAttempts().stream()
+                            .filter(
+                                    attempt ->
+                                            attempt.phase == TaskAttempt.Phase.COMPUTING
+                                                    && attempt.storeRequest == null)
+                            .findFirst()
+                            .ifPresent(worker.tasks::hangAttempt);
+            case BROKEN_WORKER ->
+                    worker.tasks.failureKind =
+                            random.nextBoolean()
+                                    ? FailureKind.FAILURE_KIND_TASK
+                                    : FailureKind.FAILURE_KIND_WORKER;
             case CANCELLATION -> {
                 cancelledJobs.add(job);
                 cluster.leader.cancelJob(job);
@@ -314,6 +333,22 @@ final class RandomSchedule {
                                                                                             == null)
                                                                     .map(stage -> stage.stageIndex)
                                                                     .toList())));
+        }
+        for (SimulatedWorker worker : cluster.getLiveWorkers()) {
+            if (worker.tasks.failureKind != null) {
+                text.append(
+                        " %s of %d is broken;".formatted(worker, cluster.getLiveWorkers().size()));
+            }
+            worker.tasks.getAttempts().stream()
+                    .filter(attempt -> attempt.isHanging)
+                    .forEach(
+                            attempt ->
+                                    text.append(
+                                            " %s hangs on %s of %d;"
+                                                    .formatted(
+                                                            attempt.partition,
+                                                            worker,
+                                                            cluster.getLiveWorkers().size())));
         }
         cluster.getLiveWorkers().stream()
                 .flatMap(

@@ -1,0 +1,203 @@
+package io.spotline.testbed.simulation;
+
+import static io.spotline.testbed.simulation.InvariantChecker.require;
+
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.SchedulerEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks how the scheduler uses and deletes pieces, given what the workers have told it. */
+final class PieceChecker {
+    private record Copy(SimulatedPiece piece, long workerId) {}
+
+    private final SimulatedCluster cluster;
+
+    /** The reported copies that the current leader has not deleted, on its connected workers. */
+    private final Map<SimulatedPartition, Set<Copy>> copiesByTask = new HashMap<>();
+
+    /** The tasks with pieces that have succeeded since the scheduler's last pass. */
+    private final List<SimulatedPartition> endedTasks = new ArrayList<>();
+
+    private double graceEndSeconds;
+
+    /** The leader ignores the results of a worker that it has quarantined. */
+    private boolean mayHaveQuarantine;
+
+    PieceChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /**
+     * Checks that {@code pieces} are output of {@code task} from {@code firstPosition} to its end.
+     */
+    static void checkTiling(
+            SimulatedPartition task, long firstPosition, List<SimulatedPiece> pieces) {
+        long position = firstPosition;
+        for (SimulatedPiece piece : pieces) {
+            require(
+                    piece.task == task && !piece.isExtract && piece.range.getFirst() == position,
+                    "%s does not continue the output of the head that reads it",
+                    piece);
+            position = piece.range.getEnd();
+        }
+        require(position == Positions.END, "the pieces of %s end before its last position", task);
+    }
+
+    void recordElection() {
+        copiesByTask.clear();
+        endedTasks.clear();
+        mayHaveQuarantine = false;
+        graceEndSeconds =
+                cluster.clock.getNowSeconds() + cluster.control.registrationGraceSeconds();
+    }
+
+    void recordEvent(SchedulerEvent event) {
+        switch (event) {
+            case SchedulerEvent.WorkerRegistered(var registration) -> {
+                long workerId = registration.getPeer().getWorkerId();
+                removeWorker(workerId);
+                registration.getPartitionsList().forEach(info -> addCopy(info, workerId));
+            }
+            case SchedulerEvent.WorkerLost(long workerId) -> removeWorker(workerId);
+            case SchedulerEvent.WorkerReported(long workerId, var report) ->
+                    report.getEventsList().forEach(next -> recordWorkerEvent(workerId, next));
+            default -> {}
+        }
+    }
+
+    private void recordWorkerEvent(long workerId, WorkerEvent event) {
+        switch (event.getEventCase()) {
+            case PIECE_STORED -> addCopy(event.getPieceStored().getPiece(), workerId);
+            case SPLIT ->
+                    event.getSplit().getRangesList().stream()
+                            .flatMap(range -> range.getExtractsList().stream())
+                            .forEach(info -> addCopy(info, workerId));
+            case TASK_SUCCEEDED -> {
+                PartitionInfo info = event.getTaskSucceeded().getPartition();
+                addCopy(info, workerId);
+                SimulatedPartition partition = cluster.getPartition(info.getKey());
+                if (copiesByTask.containsKey(partition)) {
+                    endedTasks.add(partition);
+                }
+            }
+            case TRANSFER_FINISHED -> {
+                if (event.getTransferFinished().getOutcome()
+                        == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+                    addCopy(event.getTransferFinished().getPartition(), workerId);
+                }
+            }
+            case CORRUPT_PARTITION -> {
+                removeCopy(event.getCorruptPartition(), workerId);
+                endedTasks.remove(cluster.getPartition(event.getCorruptPartition()));
+            }
+            case PEER_UNREACHABLE -> mayHaveQuarantine = true;
+            default -> {}
+        }
+    }
+
+    private void addCopy(PartitionInfo info, long workerId) {
+        if (cluster.getPartition(info.getKey()) instanceof SimulatedPiece piece) {
+            piece.reportedHolderIds.add(workerId);
+            copiesByTask
+                    .computeIfAbsent(piece.task, _ -> new LinkedHashSet<>())
+                    .add(new Copy(piece, workerId));
+        }
+    }
+
+    private void removeCopy(PartitionKey key, long workerId) {
+        if (key.getPieceId() != 0) {
+            SimulatedPiece piece = cluster.getPiece(key.getPieceId());
+            Set<Copy> copies = copiesByTask.get(piece.task);
+            if (copies != null && copies.remove(new Copy(piece, workerId)) && copies.isEmpty()) {
+                copiesByTask.remove(piece.task);
+            }
+        }
+    }
+
+    private void removeWorker(long workerId) {
+        endedTasks.clear();
+        copiesByTask.values().forEach(copies -> copies.removeIf(copy -> copy.workerId == workerId));
+        copiesByTask.values().removeIf(Set::isEmpty);
+    }
+
+    void checkMessage(long workerId, LeaderMessage message) {
+        message.getDeletedPartitionsList().forEach(key -> removeCopy(key, workerId));
+        message.getTasksList().forEach(this::checkExtracts);
+        for (AttemptPieces order : message.getAttemptPiecesList()) {
+            List<SimulatedPiece> pieces = checkHolders(order.getPieces());
+            SimulatedPartition task = pieces.getFirst().task;
+            checkTiling(task, order.getFirstPosition(), pieces);
+            require(
+                    order.getComputeMicros()
+                            == pieces.stream()
+                                    .mapToLong(piece -> piece.content.computeMicros())
+                                    .sum(),
+                    "compute_micros of the pieces of %s does not count each piece once",
+                    task);
+        }
+    }
+
+    private void checkExtracts(TaskSpec spec) {
+        for (LocationUpdate table : spec.getExtractsList()) {
+            SimulatedPiece extract = checkHolders(table).getFirst();
+            require(
+                    extract.isExtract
+                            && extract.task == cluster.getPartition(spec.getKey())
+                            && spec.getExtractsCount() == extract.stage.countShuffleInputs()
+                            && extract.range.getFirst() <= spec.getRange().getFirst()
+                            && extract.range.getEnd() >= spec.getRange().getEnd(),
+                    "%s does not hold the input of the attempt that reads it",
+                    extract);
+        }
+    }
+
+    /** Returns the pieces of {@code table}. */
+    private List<SimulatedPiece> checkHolders(LocationUpdate table) {
+        List<SimulatedPiece> pieces =
+                table.getPieceIdsList().stream().map(cluster::getPiece).toList();
+        for (int row = 0; row < pieces.size(); row++) {
+            SimulatedPiece piece = pieces.get(row);
+            require(
+                    table.getDigests(row) == piece.content.digest(),
+                    "a table lists %s with another digest",
+                    piece);
+            for (int peerNumber :
+                    List.of(table.getPrimaryHolders(row), table.getAlternateHolders(row))) {
+                require(
+                        peerNumber == 0
+                                || piece.reportedHolderIds.contains(
+                                        table.getPeers(peerNumber - 1).getWorkerId()),
+                        "a table lists %s on a worker that has never held it",
+                        piece);
+            }
+        }
+        return pieces;
+    }
+
+    /** Call after the messages of each of the scheduler's passes. */
+    void checkDeletions() {
+        if (!mayHaveQuarantine && cluster.clock.getNowSeconds() > graceEndSeconds) {
+            for (SimulatedPartition task : endedTasks) {
+                SimulatedJob job = task.stage.job;
+                require(
+                        !copiesByTask.containsKey(task) || job.hasEnded() || job.hasFailureCause,
+                        "a piece or an extract stays on a worker after %s has been computed",
+                        task);
+            }
+        }
+        endedTasks.clear();
+    }
+}
