@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
-from promises.checks.timeline import Job, Timeline
+from promises.checks.timeline import Timeline
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
