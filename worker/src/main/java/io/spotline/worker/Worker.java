@@ -112,9 +112,7 @@ public final class Worker implements AutoCloseable {
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
         CopyCpuMeter copyCpu = new CopyCpuMeter();
-        server =
-                new PartitionServer(
-                        config.credentials(), serverThreadCount, partitions, jars, relay, copyCpu);
+
         PeerClient.Settings peerSettings =
                 new PeerClient.Settings(
                         config.credentials(),
@@ -122,6 +120,15 @@ public final class Worker implements AutoCloseable {
                         config.slowPeerTimeout(),
                         config.isLoopbackTlsEnabled());
         PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
+        server =
+                new PartitionServer(
+                        config.credentials(),
+                        serverThreadCount,
+                        partitions,
+                        jars,
+                        relay,
+                        copyCpu,
+                        peers);
         FetchContext fetchContext =
                 new FetchContext(workerId, loop, directory, partitions, peers, relay, memory);
         dispatcher =

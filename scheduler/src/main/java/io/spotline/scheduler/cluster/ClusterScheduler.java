@@ -283,9 +283,10 @@ public final class ClusterScheduler implements Scheduler {
                 inventories.adoptCopies();
                 workerEvents.applyCorruption(worker, event.getCorruptPartition());
             }
+            case NEEDS_FORWARDERS -> lifecycle.sendForwarders(worker);
             case PEER_UNREACHABLE -> {
                 inventories.adoptCopies();
-                lifecycle.reportUnreachablePeer(worker, event.getPeerUnreachable().getWorkerId());
+                lifecycle.reportUnreachablePeer(worker, event.getPeerUnreachable());
             }
             case NOTICE -> {
                 lifecycle.startDrain(worker, event.getNotice());

@@ -1,11 +1,18 @@
 package io.spotline.scheduler.membership;
 
+import io.spotline.protocol.message.Peer;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Finds the worker to blame when workers that all reach the leader cannot reach each other. */
+/**
+ * Names forwarders for a worker with a broken link, and finds the worker to blame when a reader
+ * reaches a holder on no path although both reach the leader.
+ */
 final class ReachabilityMonitor {
     /**
      * Reports about one pair must span this long, which outlasts the detection of a dead worker.
@@ -14,11 +21,14 @@ final class ReachabilityMonitor {
 
     private static final long REPORT_EXPIRY_MICROS = 15_000_000;
 
+    private static final int FORWARDER_COUNT = 4;
+
     private record Link(WorkerState reader, WorkerState holder) {}
 
     private record Outage(long firstReportMicros, long lastReportMicros) {}
 
     private final Map<Link, Outage> outagesByLink = new LinkedHashMap<>();
+    private long forwarderSequenceNumber;
 
     /** Records a report, and returns the worker to quarantine if the failure has persisted. */
     Optional<WorkerState> reportFailure(WorkerState reader, WorkerState holder, long nowMicros) {
@@ -37,6 +47,28 @@ final class ReachabilityMonitor {
                 .values()
                 .removeIf(other -> nowMicros - other.lastReportMicros() > REPORT_EXPIRY_MICROS);
         return Optional.of(countLinks(reader) > countLinks(holder) ? reader : holder);
+    }
+
+    /**
+     * Ends the outage of a link, because {@code holder} has answered {@code reader} on some path.
+     */
+    void reportResponse(WorkerState reader, WorkerState holder) {
+        outagesByLink.remove(new Link(reader, holder));
+    }
+
+    /** Returns a few peers through which {@code reader} can read; others at each call. */
+    List<Peer> selectForwarders(WorkerState reader, Collection<WorkerState> workers) {
+        List<WorkerState> candidates =
+                workers.stream()
+                        .filter(worker -> worker != reader && !worker.isQuarantined)
+                        .toList();
+        List<Peer> forwarders = new ArrayList<>();
+        while (forwarders.size() < Math.min(FORWARDER_COUNT, candidates.size())) {
+            forwarders.add(
+                    candidates.get(Math.floorMod(forwarderSequenceNumber++, candidates.size()))
+                            .peer);
+        }
+        return forwarders;
     }
 
     void removeWorker(WorkerState worker) {

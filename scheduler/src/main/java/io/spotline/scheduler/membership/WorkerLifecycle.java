@@ -1,6 +1,7 @@
 package io.spotline.scheduler.membership;
 
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.scheduler.dispatch.FailureHandler;
@@ -231,10 +232,13 @@ public final class WorkerLifecycle {
     }
 
     /** Sets aside a worker that its peers cannot reach. Its data counts again when that ends. */
-    public void reportUnreachablePeer(WorkerState reader, long holderId) {
-        WorkerState holder = fleet.findWorker(holderId);
+    public void reportUnreachablePeer(WorkerState reader, PeerUnreachable report) {
+        WorkerState holder = fleet.findWorker(report.getWorkerId());
         if (holder == null || holder.isQuarantined || reader.isQuarantined || holder == reader) {
             return;
+        }
+        if (report.getFollowsResponse()) {
+            reachability.reportResponse(reader, holder);
         }
         reachability
                 .reportFailure(reader, holder, outbox.getNowMicros())
@@ -259,6 +263,12 @@ public final class WorkerLifecycle {
                             worker.partitions.forEach(worker.quarantinedPartitions::add);
                             detachWorker(worker);
                         });
+    }
+
+    public void sendForwarders(WorkerState reader) {
+        outbox.getMessage(reader)
+                .clearForwarders()
+                .addAllForwarders(reachability.selectForwarders(reader, fleet.getWorkers()));
     }
 
     public void endExpiredQuarantines() {

@@ -64,6 +64,7 @@ final class ScriptedCluster {
     final List<SplitRequest> splitRequests = new ArrayList<>();
     final List<AttemptPieces> attemptPieces = new ArrayList<>();
     DivisionKind division = DivisionKind.DIVISION_KIND_NONE;
+    final Map<Long, LeaderMessage> lastMessagesByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
     long partitionBytes = 1000;
@@ -259,6 +260,7 @@ final class ScriptedCluster {
                             lease ->
                                     message.getCancelledAttemptIdsList()
                                             .contains(lease.task().getAttemptId()));
+                    lastMessagesByWorkerId.put(workerId, message);
                     locationUpdates.addAll(message.getLocationsList());
                     splitRequests.addAll(message.getSplitsList());
                     attemptPieces.addAll(message.getAttemptPiecesList());

@@ -1,11 +1,14 @@
 package io.spotline.worker.shuffle;
 
+import io.spotline.protocol.message.ReadPriority;
 import java.io.IOException;
 
 /** What the parts of an {@link InputFetch} report to it. Confined to the worker loop. */
 interface FetchProgress {
     /** Returns whether the fetch has succeeded, failed or been cancelled. */
     boolean isFinished();
+
+    ReadPriority getPriority();
 
     void addVerifiedSlices(int sliceCount);
 

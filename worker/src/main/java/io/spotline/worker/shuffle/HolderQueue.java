@@ -77,6 +77,7 @@ final class HolderQueue implements ResponseHandler {
                         .element()
                         .createRequestBuilder()
                         .setKind(isRelay ? ReadKind.READ_KIND_RELAYED : ReadKind.READ_KIND_BUCKETS)
+                        .setPriority(progress.getPriority())
                         .setMaxPayloadBytes(getMaxPayloadBytes());
         for (InputSlice slice : queuedSlices) {
             PeerClient.addFile(request, slice.getId(), slice.getDigest());

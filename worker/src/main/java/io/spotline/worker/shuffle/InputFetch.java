@@ -1,6 +1,7 @@
 package io.spotline.worker.shuffle;
 
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.ReadPriority;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -26,20 +27,21 @@ public final class InputFetch {
     private final List<Runnable> completionListeners = new ArrayList<>();
     private List<MemorySegment> segments = List.of();
     private @Nullable IOException failure;
+    private ReadPriority priority;
     private int verifiedSliceCount;
     private int referenceCount = 1;
     private boolean isFinished;
 
     /** Starts the fetch. The caller owns the first reference. */
     public static InputFetch startFetch(
-            FetchContext context, LocationTable table, InputRange range) {
-        return new InputFetch(context, table, range, false).startRequests();
+            FetchContext context, LocationTable table, InputRange range, ReadPriority priority) {
+        return new InputFetch(context, table, range, priority, false).startRequests();
     }
 
     /** Starts the fetch of a range that many workers read; see {@link BroadcastRelay}. */
     public static InputFetch startBroadcastFetch(
-            FetchContext context, LocationTable table, InputRange range) {
-        return new InputFetch(context, table, range, true).startRequests();
+            FetchContext context, LocationTable table, InputRange range, ReadPriority priority) {
+        return new InputFetch(context, table, range, priority, true).startRequests();
     }
 
     private InputFetch startRequests() {
@@ -49,7 +51,12 @@ public final class InputFetch {
     }
 
     private InputFetch(
-            FetchContext context, LocationTable table, InputRange range, boolean isBroadcast) {
+            FetchContext context,
+            LocationTable table,
+            InputRange range,
+            ReadPriority priority,
+            boolean isBroadcast) {
+        this.priority = priority;
         this.table = table;
         loader = new SliceLoader(context, progress);
         requests = new RequestScheduler(context, progress, loader, isBroadcast);
@@ -57,7 +64,14 @@ public final class InputFetch {
         for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
             slices.add(new InputSlice(table, range, index));
         }
-        slices.forEach(assigner::addSlice);
+        // Each worker starts elsewhere, so that readers do not all prefer the same holders.
+        for (int index = 0; index < slices.size(); index++) {
+            assigner.addSlice(
+                    slices.get(
+                            Math.floorMod(
+                                    (isBroadcast ? 0 : context.workerId() >> 1) + index,
+                                    slices.size())));
+        }
     }
 
     /** Runs {@code listener} once the fetch has succeeded or failed, at once if it already has. */
@@ -83,6 +97,14 @@ public final class InputFetch {
      */
     public long getSpillBytesPerAttempt() {
         return loader.getSpillBytes() / Math.max(1, referenceCount - 1);
+    }
+
+    /** Gives the remaining requests {@code newPriority}, if that is more urgent. */
+    public void raisePriority(ReadPriority newPriority) {
+        if (newPriority.getNumber() < priority.getNumber()) {
+            priority = newPriority;
+            progress.continueFetch();
+        }
     }
 
     public InputFetch retainFetch() {
@@ -123,6 +145,11 @@ public final class InputFetch {
         @Override
         public boolean isFinished() {
             return isFinished;
+        }
+
+        @Override
+        public ReadPriority getPriority() {
+            return priority;
         }
 
         @Override

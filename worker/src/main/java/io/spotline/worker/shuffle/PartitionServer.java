@@ -2,14 +2,13 @@ package io.spotline.worker.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.MessageCodec;
@@ -18,33 +17,26 @@ import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Serves partitions and jars to authenticated peers. A connection has at most one batch of
- * responses in memory. While the responses of all connections exceed the buffer budget, new
- * responses are small instead of delayed, so a stalled reader never blocks another.
- */
+/** Accepts and authenticates peers, and gives their requests to a {@link ResponseQueue} each. */
 // A failed write or close ends the connection, so their futures need no listener.
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PartitionServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionServer.class);
-    private static final long BUFFER_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
-    private static final int MAX_QUEUED_REQUEST_COUNT = 64;
-    private static final int MAX_BATCH_BYTES = 512 << 10;
+
+    /** A write then ends when most of it has left, so priorities act on the link's real queue. */
+    private static final long MAX_UNSENT_BYTES = 256 << 10;
 
     private final Credentials credentials;
     private final Transport transport;
-    private final ResponseEncoder encoder;
-    private final CopyCpuMeter copyCpu;
-    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final ResponseQueue.Services services;
 
     public PartitionServer(
             Credentials credentials,
@@ -52,11 +44,16 @@ public final class PartitionServer implements AutoCloseable {
             PartitionStore partitions,
             JarCache jars,
             BroadcastRelay relay,
-            CopyCpuMeter copyCpu) {
-        this.copyCpu = copyCpu;
+            CopyCpuMeter copyCpu,
+            PeerClient peers) {
         this.credentials = credentials;
         transport = new Transport(credentials, "worker-server", threadCount);
-        encoder = new ResponseEncoder(partitions, jars, relay);
+        services =
+                new ResponseQueue.Services(
+                        new ResponseEncoder(partitions, jars, relay),
+                        peers,
+                        copyCpu,
+                        new AtomicLong());
     }
 
     /** Starts to listen, and returns the port. */
@@ -67,6 +64,9 @@ public final class PartitionServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         DelayedAcks.enableDelayedAcks(channel);
                         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                        if (channel instanceof EpollSocketChannel socket) {
+                            socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+                        }
                         channel.pipeline().addLast(new HandshakeSelector(), new RequestHandler());
                     }
                 };
@@ -95,13 +95,14 @@ public final class PartitionServer implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("NullAway.Init") // handlerAdded precedes all events.
     private final class RequestHandler extends ChannelInboundHandlerAdapter {
-        private final Queue<ReadRequest> requests = new ArrayDeque<>();
+        private ResponseQueue responses;
         private boolean isAuthenticated;
-        private boolean isWriting;
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
+            responses = new ResponseQueue(services, context);
             context.executor()
                     .schedule(
                             () -> {
@@ -130,74 +131,17 @@ public final class PartitionServer implements AutoCloseable {
                 ((ByteBuf) message).release();
                 throw new IOException("the peer sent data before it authenticated");
             }
-            requests.add(request);
-            if (requests.size() >= MAX_QUEUED_REQUEST_COUNT) {
-                serveNextRequests(context);
-            }
+            responses.addRequest(request);
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            serveNextRequests(context);
+            responses.serveRequests();
         }
 
-        private void serveNextRequests(ChannelHandlerContext context) {
-            context.channel().config().setAutoRead(requests.size() < MAX_QUEUED_REQUEST_COUNT);
-            if (isWriting || requests.isEmpty()) {
-                return;
-            }
-            if (isCopyNext()) {
-                long startNanos = copyCpu.getThreadNanos();
-                sendResponses(context);
-                copyCpu.addSendingTime(startNanos);
-            } else {
-                sendResponses(context);
-            }
-        }
-
-        private boolean isCopyNext() {
-            return requests.element().getKind() == ReadKind.READ_KIND_WHOLE_FILE;
-        }
-
-        /** Sends one chunk of a copy, or as many other responses as fit in one flush. */
-        private void sendResponses(ChannelHandlerContext context) {
-            boolean isWithinBudget = bufferedBytes.get() < BUFFER_BUDGET_BYTES;
-            int maxPayloadBytes =
-                    isWithinBudget
-                            ? ResponseEncoder.MAX_PAYLOAD_BYTES
-                            : ResponseEncoder.MIN_PAYLOAD_BYTES;
-            int maxBatchBytes = isWithinBudget && !isCopyNext() ? MAX_BATCH_BYTES : 0;
-            int batchBytes = 0;
-            ChannelFuture lastWrite;
-            do {
-                ByteBuf response =
-                        encoder.encodeResponse(requests.remove(), maxPayloadBytes, context.alloc());
-                batchBytes += response.readableBytes();
-                lastWrite = context.write(response);
-            } while (batchBytes < maxBatchBytes && !requests.isEmpty() && !isCopyNext());
-            int responseBytes = batchBytes;
-            bufferedBytes.addAndGet(responseBytes);
-            isWriting = true;
-            context.flush();
-            lastWrite.addListener(
-                    result -> {
-                        bufferedBytes.addAndGet(-responseBytes);
-                        isWriting = false;
-                        if (!result.isSuccess()) {
-                            context.close();
-                        } else if (!requests.isEmpty()) {
-                            // Queuing gives the other connections their turns.
-                            context.executor().execute(() -> resumeServing(context));
-                        }
-                    });
-        }
-
-        private void resumeServing(ChannelHandlerContext context) {
-            try {
-                serveNextRequests(context);
-            } catch (RuntimeException | Error e) {
-                exceptionCaught(context, e);
-            }
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            responses.closeQueue();
         }
 
         @Override
@@ -207,9 +151,7 @@ public final class PartitionServer implements AutoCloseable {
             } else {
                 LOG.debug("Closing the connection of {}", context.channel().remoteAddress(), cause);
             }
-            requests.clear();
-            // Another response would be matched with the request that has just failed.
-            isWriting = true;
+            responses.closeQueue();
             context.close();
         }
     }

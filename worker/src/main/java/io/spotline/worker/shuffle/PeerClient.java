@@ -50,6 +50,9 @@ public final class PeerClient {
     private final Map<Long, PeerConnection> connectionsByWorkerId = new HashMap<>();
     private final Map<Long, Long> reportNanosByWorkerId = new HashMap<>();
     private final Set<Long> lostWorkerIds = new HashSet<>();
+    private final TrafficLimiter limiter;
+    private final RequestRouter router;
+    private long forwarderRequestNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
     private boolean isTimerRunning;
 
     /** The parts of the worker's configuration that apply to connections. */
@@ -65,12 +68,35 @@ public final class PeerClient {
         this.events = events;
         this.transport = transport;
         this.settings = settings;
+        limiter = new TrafficLimiter(loop, System::nanoTime);
+        router = new RequestRouter(loop, this, settings);
+    }
+
+    WorkerLoop getLoop() {
+        return loop;
+    }
+
+    TrafficLimiter getLimiter() {
+        return limiter;
+    }
+
+    /** Sets the peers that the leader has named for requests whose direct link is broken. */
+    public void setForwarders(List<Peer> forwarders) {
+        router.setNamedForwarders(forwarders);
+    }
+
+    void requestForwarders() {
+        if (System.nanoTime() - forwarderRequestNanos >= REPORT_INTERVAL.toNanos()) {
+            forwarderRequestNanos = System.nanoTime();
+            events.reportEvent(WorkerEvent.newBuilder().setNeedsForwarders(true));
+        }
     }
 
     /** Fails the pending requests to a worker that the leader has announced as lost. */
     public void markPeerLost(long workerId) {
         lostWorkerIds.add(workerId);
         reportNanosByWorkerId.remove(workerId);
+        router.removeLink(workerId);
         PeerConnection connection = connectionsByWorkerId.get(workerId);
         if (connection != null) {
             connection.closeConnection("the leader announced the loss");
@@ -85,6 +111,7 @@ public final class PeerClient {
     public void clearPeerHealth() {
         lostWorkerIds.clear();
         reportNanosByWorkerId.clear();
+        router.removeIdleLinks();
     }
 
     boolean isPeerLost(Peer peer) {
@@ -105,7 +132,19 @@ public final class PeerClient {
 
     boolean isPeerSuspect(Peer peer) {
         PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
-        return (connection != null && connection.isSlow()) || hasPeerFailed(peer);
+        return (connection != null && connection.isSlow())
+                || hasPeerFailed(peer)
+                || isForwarded(peer);
+    }
+
+    boolean isForwarded(Peer peer) {
+        return router.isForwarded(peer);
+    }
+
+    /** Returns whether {@code peer} has an open connection that is neither slow nor silent. */
+    boolean isPeerResponsive(Peer peer) {
+        PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
+        return connection != null && connection.isResponsive();
     }
 
     /** Returns whether requests to {@code peer} failed recently. */
@@ -120,6 +159,30 @@ public final class PeerClient {
 
     /** Calls {@code handler} later, never from this method. */
     void sendRequest(Peer peer, ReadRequest request, ResponseHandler handler) {
+        TrafficLimiter.Permit permit =
+                limiter.createPermit(TrafficLimiter.Direction.INBOUND, request.getPriority());
+        ResponseHandler releasingHandler =
+                new ResponseHandler() {
+                    @Override
+                    public void handleResponse(ReadResponse response, ByteBuf payload) {
+                        permit.releasePermit();
+                        handler.handleResponse(response, payload);
+                    }
+
+                    @Override
+                    public void handleFailure() {
+                        permit.releasePermit();
+                        handler.handleFailure();
+                    }
+                };
+        Runnable send = () -> router.sendRequest(peer, request, releasingHandler);
+        if (permit.acquirePermit(() -> loop.postAction(send))) {
+            send.run();
+        }
+    }
+
+    /** Like {@link #sendRequest}, without a permit or a forwarder. A failure is not reported. */
+    void sendDirectRequest(Peer peer, ReadRequest request, ResponseHandler handler) {
         PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
         if (connection != null) {
             connection.sendRequest(request, handler);
@@ -214,17 +277,25 @@ public final class PeerClient {
 
     private void handleClose(Peer peer, PeerConnection connection, String reason) {
         connectionsByWorkerId.remove(peer.getWorkerId());
-        if (connection.hasPendingCalls()
-                && !isPeerLost(peer)
-                && !wasReportedWithin(peer, REPORT_INTERVAL)) {
+        if (connection.hasPendingCalls() && !isPeerLost(peer) && !hasPeerFailed(peer)) {
             LOG.info(
                     "Peer {} is unreachable: {}", Identifiers.formatId(peer.getWorkerId()), reason);
-            reportNanosByWorkerId.put(peer.getWorkerId(), System.nanoTime());
-            events.reportEvent(
-                    WorkerEvent.newBuilder()
-                            .setPeerUnreachable(
-                                    PeerUnreachable.newBuilder().setWorkerId(peer.getWorkerId())));
         }
+    }
+
+    /** Returns false if the previous report about {@code peer} is too recent for another. */
+    boolean reportUnreachablePeer(Peer peer, boolean followsResponse) {
+        if (wasReportedWithin(peer, REPORT_INTERVAL)) {
+            return false;
+        }
+        reportNanosByWorkerId.put(peer.getWorkerId(), System.nanoTime());
+        events.reportEvent(
+                WorkerEvent.newBuilder()
+                        .setPeerUnreachable(
+                                PeerUnreachable.newBuilder()
+                                        .setWorkerId(peer.getWorkerId())
+                                        .setFollowsResponse(followsResponse)));
+        return true;
     }
 
     private void startTimer() {

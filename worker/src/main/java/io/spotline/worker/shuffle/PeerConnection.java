@@ -14,9 +14,9 @@ import io.spotline.protocol.message.ReadResponse;
 import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final WorkerLoop loop;
     private final BiConsumer<PeerConnection, String> closeListener;
-    private final Queue<Call> calls = new ArrayDeque<>();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private long nextCallId;
     private @Nullable Channel channel;
     private boolean isAuthenticated;
     private boolean isClosed;
@@ -43,9 +44,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     void sendRequest(ReadRequest request, ResponseHandler handler) {
-        calls.add(new Call(request, handler));
+        Call call = new Call(request.toBuilder().setCallId(nextCallId).build(), handler);
+        calls.put(nextCallId++, call);
         if (isAuthenticated) {
-            writeRequest(request);
+            writeRequest(call.request());
         }
     }
 
@@ -78,6 +80,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Returns whether calls have been pending ever since {@link #markSlow}. */
     boolean isSlow() {
         return isSlow;
+    }
+
+    boolean isResponsive() {
+        return isAuthenticated && !isSlow && silentTickCount <= 1;
     }
 
     boolean isClosed() {
@@ -115,7 +121,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
             context.pipeline().addBefore(context.name(), null, decoder);
             isAuthenticated = true;
-            List.copyOf(calls).forEach(call -> writeRequest(call.request()));
+            List.copyOf(calls.values()).forEach(call -> writeRequest(call.request()));
         }
     }
 
@@ -136,10 +142,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             ByteBuf payload = frame.readSlice(trailerEnd - trailerBytes - frame.readerIndex());
             ReadResponse response =
                     ReadResponse.parseFrom(ByteBufUtil.getBytes(frame.readSlice(trailerBytes)));
-            validateResponse(calls.element().request(), response, payload.readableBytes());
-            ResponseHandler handler = calls.remove().handler();
+            Call call = calls.get(response.getCallId());
+            if (call == null) {
+                throw new IOException("no request has callId=" + response.getCallId());
+            }
+            if (!response.getForwardFailed()) {
+                validateResponse(call.request(), response, payload.readableBytes());
+            }
+            calls.remove(response.getCallId());
             isSlow &= hasPendingCalls();
-            loop.runGuarded(() -> handler.handleResponse(response, payload));
+            loop.runGuarded(
+                    response.getForwardFailed()
+                            ? call.handler()::handleFailure
+                            : () -> call.handler().handleResponse(response, payload));
         } finally {
             frame.release();
         }
@@ -197,7 +212,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         loop.runGuarded(
                 () -> {
                     closeListener.accept(this, reason);
-                    List<Call> failedCalls = List.copyOf(calls);
+                    List<Call> failedCalls = List.copyOf(calls.values());
                     calls.clear();
                     loop.postAction(
                             () -> failedCalls.forEach(call -> call.handler().handleFailure()));

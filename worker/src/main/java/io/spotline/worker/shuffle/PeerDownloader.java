@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadKind;
+import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
 import io.spotline.worker.concurrent.WorkerLoop;
@@ -20,8 +21,8 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * Copies whole files from peers, on the calling thread. Each chunk is a request of its own, so a
- * fetch on the same connection waits for at most one chunk per copy. The caller verifies the file,
- * and deletes it after a failure.
+ * copy yields to more urgent requests between its chunks. The caller verifies the file, and deletes
+ * it after a failure.
  */
 public final class PeerDownloader {
     private final WorkerLoop loop;
@@ -47,7 +48,11 @@ public final class PeerDownloader {
     public long downloadPartition(Peer peer, PartitionId id, long digest, Path file)
             throws IOException {
         ReadRequest request = PeerClient.createRequest(ReadKind.READ_KIND_WHOLE_FILE, id, digest);
-        return downloadFile(peer, request.toBuilder(), file).getComputeMicros();
+        return downloadFile(
+                        peer,
+                        request.toBuilder().setPriority(ReadPriority.READ_PRIORITY_COPY),
+                        file)
+                .getComputeMicros();
     }
 
     public void downloadJar(Peer peer, String sha256, Path file) throws IOException {

@@ -25,6 +25,9 @@ final class RequestScheduler {
      */
     private static final int INITIAL_BROADCAST_REQUEST_LIMIT = 6;
 
+    /** Applies while more urgent requests are pending on this worker. */
+    private static final int YIELDING_REQUEST_LIMIT = 8;
+
     private static final long ORDER_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
     /** The n-th poll of a relay that lacks a slice follows n times this delay. */
@@ -90,6 +93,10 @@ final class RequestScheduler {
                         });
     }
 
+    boolean isBroadcast() {
+        return isBroadcast;
+    }
+
     int countQueuedSlices(Peer holder) {
         HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
         return queue == null ? 0 : queue.getSliceCount();
@@ -109,7 +116,14 @@ final class RequestScheduler {
         while (!offeredQueues.isEmpty()) {
             sendRequest(offeredQueues.remove());
         }
-        while (requestsInFlight + scheduledPollCount < requestLimit && !idleQueues.isEmpty()) {
+        int limit =
+                idleQueues.isEmpty()
+                                || !context.peers()
+                                        .getLimiter()
+                                        .hasMoreUrgentRequests(progress.getPriority())
+                        ? requestLimit
+                        : Math.min(requestLimit, YIELDING_REQUEST_LIMIT);
+        while (requestsInFlight + scheduledPollCount < limit && !idleQueues.isEmpty()) {
             sendRequest(idleQueues.remove());
         }
     }

@@ -30,8 +30,9 @@ final class ResponseEncoder {
     static final int MIN_PAYLOAD_BYTES = 64 << 10;
     static final int MAX_PAYLOAD_BYTES = 1 << 20;
     static final int MAX_SLICE_COUNT = 256;
+    private static final int FIXED_OVERHEAD_BYTES = 80;
     // Per slice: its length, and a relay whose host name has up to 255 characters.
-    static final int MAX_OVERHEAD_BYTES = 64 + 300 * MAX_SLICE_COUNT;
+    static final int MAX_OVERHEAD_BYTES = FIXED_OVERHEAD_BYTES + 300 * MAX_SLICE_COUNT;
     static final long ABSENT = -1;
     static final long REDIRECTED = -2;
     static final long PENDING = -3;
@@ -62,10 +63,8 @@ final class ResponseEncoder {
         try {
             int payloadLimit = Math.clamp(request.getMaxPayloadBytes(), 1, maxPayloadBytes);
             int payloadBytes = selectAnswers(request, payloadLimit, answers);
-            ByteBuf frame = allocator.ioBuffer(payloadBytes + 64 + 10 * answers.size()).writeInt(0);
-            byte[] trailer = readChunks(request, answers, frame).toByteArray();
-            frame.writeBytes(trailer).writeInt(trailer.length);
-            return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
+            ByteBuf frame = startFrame(allocator, payloadBytes + 10 * answers.size());
+            return finishFrame(frame, readChunks(request, answers, frame));
         } finally {
             for (Answer answer : answers) {
                 if (answer instanceof Chunk chunk) {
@@ -73,6 +72,17 @@ final class ResponseEncoder {
                 }
             }
         }
+    }
+
+    /** Returns a frame with room for {@code contentBytes} and the fixed fields of a response. */
+    static ByteBuf startFrame(ByteBufAllocator allocator, int contentBytes) {
+        return allocator.ioBuffer(contentBytes + FIXED_OVERHEAD_BYTES).writeInt(0);
+    }
+
+    static ByteBuf finishFrame(ByteBuf frame, ReadResponse.Builder response) {
+        byte[] trailer = response.build().toByteArray();
+        frame.writeBytes(trailer).writeInt(trailer.length);
+        return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
     }
 
     private int selectAnswers(ReadRequest request, int payloadLimit, List<Answer> answers) {
@@ -158,8 +168,9 @@ final class ResponseEncoder {
         };
     }
 
-    private ReadResponse readChunks(ReadRequest request, List<Answer> answers, ByteBuf frame) {
-        ReadResponse.Builder response = ReadResponse.newBuilder();
+    private ReadResponse.Builder readChunks(
+            ReadRequest request, List<Answer> answers, ByteBuf frame) {
+        ReadResponse.Builder response = ReadResponse.newBuilder().setCallId(request.getCallId());
         for (int sliceIndex = 0; sliceIndex < answers.size(); sliceIndex++) {
             switch (answers.get(sliceIndex)) {
                 case Unavailable(long code) -> response.addSliceBytes(code);
@@ -174,7 +185,7 @@ final class ResponseEncoder {
             response.setComputeMicros(
                     partition == null ? 0 : partition.getInfo().getComputeMicros());
         }
-        return response.build();
+        return response;
     }
 
     private void readChunk(

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class SliceAssigner {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+    /** Up to this many slices of one holder, saving a request matters more than even load. */
+    private static final int MAX_SHARED_REQUEST_SLICE_COUNT = 4;
+
     private final FetchContext context;
     private final LocationTable table;
     private final FetchProgress progress;
@@ -112,12 +115,21 @@ final class SliceAssigner {
         if (context.peers().isPeerSuspect(primary)) {
             return context.peers().hasPeerFailed(alternate) ? primary : alternate;
         }
+        if (context.peers().isPeerSuspect(alternate)) {
+            return primary;
+        }
+        int primaryCount = requests.countQueuedSlices(primary);
+        int alternateCount = requests.countQueuedSlices(alternate);
+        boolean savesRequest =
+                primaryCount == 0
+                        && alternateCount > 0
+                        && alternateCount < MAX_SHARED_REQUEST_SLICE_COUNT
+                        && !requests.isBroadcast();
         // After losses, a few workers are the primary holders of most partitions.
-        return !context.peers().isPeerSuspect(alternate)
-                        && requests.countQueuedSlices(primary)
-                                > 2 * requests.countQueuedSlices(alternate) + 1
-                ? alternate
-                : primary;
+        boolean isPrimaryOverloaded =
+                primaryCount >= MAX_SHARED_REQUEST_SLICE_COUNT
+                        && primaryCount > 2 * alternateCount + 1;
+        return savesRequest || isPrimaryOverloaded ? alternate : primary;
     }
 
     private boolean isUsable(Peer holder, InputSlice slice) {

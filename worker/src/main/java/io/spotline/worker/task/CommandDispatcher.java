@@ -82,6 +82,9 @@ public final class CommandDispatcher {
         message.getEndedJobIdsList().forEach(this::endJob);
         message.getStartedJobsList().forEach(this::startJob);
         message.getLostWorkerIdsList().forEach(context.peers()::markPeerLost);
+        if (message.getForwardersCount() > 0) {
+            context.peers().setForwarders(message.getForwardersList());
+        }
         if (message.getLocationsCount() > 0) {
             applyLocations(message.getLocationsList());
         }

@@ -155,7 +155,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                     index < spec.getExtractsCount()
                             ? job.fetchPieces(
                                     spec.getKey(), spec.getExtracts(index), spec.getInputs(index))
-                            : job.fetchInput(stage.getInputs(index), spec.getInputs(index)));
+                            : job.fetchInput(spec, index));
         }
         pendingFetchCount = fetches.size();
         for (InputFetch fetch : List.copyOf(fetches)) {

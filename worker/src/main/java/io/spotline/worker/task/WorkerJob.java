@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's code, location tables and shared inputs on this worker. Confined to the worker loop. */
 final class WorkerJob {
+    /** A {@code TaskSpec.priority} below this marks a rebuild. */
+    private static final long MAX_REBUILD_PRIORITY = Integer.MIN_VALUE;
+
     private final TaskServices services;
     private final JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
@@ -153,10 +157,17 @@ final class WorkerJob {
     }
 
     /** Returns a fetch that the caller must release. All tasks share a broadcast or a summary. */
-    InputFetch fetchInput(StageInput input, InputRange range) {
+    InputFetch fetchInput(TaskSpec task, int inputIndex) {
+        StageInput input = getStage(task.getKey().getStageIndex()).getInputs(inputIndex);
+        InputRange range = task.getInputs(inputIndex);
+        // The head of a divided task waits for its other ranges.
+        ReadPriority priority =
+                task.getPriority() < MAX_REBUILD_PRIORITY || task.getRange().getFirst() > 0
+                        ? ReadPriority.READ_PRIORITY_REBUILD
+                        : ReadPriority.READ_PRIORITY_TASK;
         LocationTable table = getTable(input.getStageIndex());
         if (!isShared(input)) {
-            return InputFetch.startFetch(services.fetchContext(), table, range);
+            return InputFetch.startFetch(services.fetchContext(), table, range, priority);
         }
         SharedInput key = new SharedInput(input.getStageIndex(), range);
         InputFetch fetch = sharedFetches.get(key);
@@ -164,9 +175,10 @@ final class WorkerJob {
             if (fetch != null) {
                 fetch.releaseFetch();
             }
-            fetch = InputFetch.startBroadcastFetch(services.fetchContext(), table, range);
+            fetch = InputFetch.startBroadcastFetch(services.fetchContext(), table, range, priority);
             sharedFetches.put(key, fetch);
         }
+        fetch.raisePriority(priority);
         return fetch.retainFetch();
     }
 
@@ -180,7 +192,8 @@ final class WorkerJob {
                 buckets.toBuilder()
                         .setFirstPartition(0)
                         .setEndPartition(pieces.getPieceIdsCount())
-                        .build());
+                        .build(),
+                ReadPriority.READ_PRIORITY_REBUILD);
     }
 
     int countShuffleInputs(TaskSpec task) {

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.Addresses;
@@ -42,6 +43,10 @@ final class BenchmarkStage implements AutoCloseable {
                 new WorkerLoop(transport.getEventLoops().next(), Throwable::printStackTrace);
         DataDirectory directory = new DataDirectory(root, 1);
         PartitionStore holder = new PartitionStore(loop, _ -> {}, directory, Long.MAX_VALUE);
+        PeerClient.Settings settings =
+                new PeerClient.Settings(
+                        credentials, Duration.ofMinutes(1), Duration.ofMinutes(1), usesTls);
+        PeerClient peers = new PeerClient(loop, _ -> {}, transport, settings);
         int port =
                 new PartitionServer(
                                 credentials,
@@ -49,7 +54,8 @@ final class BenchmarkStage implements AutoCloseable {
                                 holder,
                                 new JarCache(directory),
                                 new BroadcastRelay(),
-                                new CopyCpuMeter())
+                                new CopyCpuMeter(),
+                                peers)
                         .bindPort(Addresses.parseAddress("127.0.0.1:0"));
         LocationUpdate.Builder update = LocationUpdate.newBuilder();
         for (int index = 0; index < shape.peerCount(); index++) {
@@ -64,16 +70,14 @@ final class BenchmarkStage implements AutoCloseable {
         }
         table = new LocationTable(StageKey.getDefaultInstance());
         table.applyUpdate(update.build());
-        PeerClient.Settings settings =
-                new PeerClient.Settings(
-                        credentials, Duration.ofMinutes(1), Duration.ofMinutes(1), usesTls);
+
         context =
                 new FetchContext(
                         1,
                         loop,
                         directory,
                         new PartitionStore(loop, _ -> {}, directory, 0),
-                        new PeerClient(loop, _ -> {}, transport, settings),
+                        peers,
                         new BroadcastRelay(),
                         new MemoryPool(256 << 20));
     }
@@ -112,7 +116,9 @@ final class BenchmarkStage implements AutoCloseable {
         context.loop()
                 .postAction(
                         () -> {
-                            InputFetch fetch = InputFetch.startFetch(context, table, range);
+                            InputFetch fetch =
+                                    InputFetch.startFetch(
+                                            context, table, range, ReadPriority.READ_PRIORITY_TASK);
                             fetch.addCompletionListener(
                                     () -> byteCount.complete(consumeFetch(fetch)));
                         });

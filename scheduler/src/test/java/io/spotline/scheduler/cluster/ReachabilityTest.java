@@ -1,0 +1,46 @@
+package io.spotline.scheduler.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.PeerUnreachable;
+import io.spotline.protocol.message.WorkerEvent;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReachabilityTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @BeforeEach
+    void addWorkers() {
+        for (long workerId = 1; workerId <= 3; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+    }
+
+    @Test
+    void namesOtherWorkersAsForwarders() {
+        cluster.reportEvent(1, WorkerEvent.newBuilder().setNeedsForwarders(true));
+
+        assertThat(cluster.lastMessagesByWorkerId.get(1L).getForwardersList())
+                .extracting(Peer::getWorkerId)
+                .containsExactlyInAnyOrder(2L, 3L);
+    }
+
+    @ParameterizedTest(name = "followsResponse={0}")
+    @ValueSource(booleans = {true, false})
+    void quarantinesOnlyAHolderThatNoPathReaches(boolean followsResponse) {
+        PeerUnreachable.Builder report =
+                PeerUnreachable.newBuilder().setWorkerId(2).setFollowsResponse(followsResponse);
+        for (int second = 0; second < 10; second++) {
+            cluster.reportEvent(1, WorkerEvent.newBuilder().setPeerUnreachable(report));
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.createWorkerStatuses())
+                .filteredOn(status -> !status.getQuarantineReason().isEmpty())
+                .hasSize(followsResponse ? 0 : 1);
+    }
+}
