@@ -134,7 +134,7 @@ public final class JarRepository {
             entryNames =
                     useTemporaryFile(
                             file -> {
-                                store.downloadFile(layout.getJarUri(generation, sha256), file);
+                                store.downloadContentAddressedFile(layout.getJarUri(generation, sha256), file);
                                 return indexJar(sha256, file);
                             });
         }

@@ -87,7 +87,7 @@ final class JobInstaller {
         services.store()
                 .callUntilAvailable(
                         store -> {
-                            store.downloadFile(definition.getJarUri(), jarFile);
+                            store.downloadContentAddressedFile(definition.getJarUri(), jarFile);
                             return jarFile;
                         });
         if (!hasExpectedHash()) {
