@@ -88,14 +88,24 @@ public interface ObjectStore extends AutoCloseable {
     }
 
     /**
- * Like {@link #downloadFile}, for an object that is named by its content. Two writers that both
- * found it absent replace it with equal bytes, which changes its ETag. The caller verifies the file.
- */
-default void downloadContentAddressedFile(String uri, Path file) throws IOException {
-for (int remainingCount = 3; ; remainingCount--) {
-try { downloadFile(uri, file); return; } catch (ObjectChangedException e) { if (remainingCount == 0) { throw e; } } } }
+     * Like {@link #downloadFile}, for an object that is named by its content. Two writers that both
+     * found it absent replace it with equal bytes, which changes its ETag. The caller verifies the
+     * file.
+     */
+    default void downloadContentAddressedFile(String uri, Path file) throws IOException {
+        for (int remainingCount = 3; ; remainingCount--) {
+            try {
+                downloadFile(uri, file);
+                return;
+            } catch (ObjectChangedException e) {
+                if (remainingCount == 0) {
+                    throw e;
+                }
+            }
+        }
+    }
 
-/** Creates or replaces the object. */
+    /** Creates or replaces the object. */
     void putBytes(String uri, byte[] content) throws IOException;
 
     /**

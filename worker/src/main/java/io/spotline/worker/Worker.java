@@ -19,9 +19,10 @@ import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
-import io.spotline.worker.shuffle.CopyCpuMeter;
+import io.spotline.worker.shuffle.ExternalCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.MemoryPool;
+import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
 import io.spotline.worker.task.CommandDispatcher;
@@ -65,6 +66,7 @@ public final class Worker implements AutoCloseable {
     private final SlotPool slots;
     private final LeakMonitor leaks;
     private final BroadcastRelay relay = new BroadcastRelay();
+    private final NetworkMeter networkMeter = new NetworkMeter();
     private final PartitionServer server;
     private final CommandDispatcher dispatcher;
     private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -111,7 +113,6 @@ public final class Worker implements AutoCloseable {
         leaks = new LeakMonitor(loop, slots, supervisor);
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
-        CopyCpuMeter copyCpu = new CopyCpuMeter();
 
         PeerClient.Settings peerSettings =
                 new PeerClient.Settings(
@@ -127,7 +128,7 @@ public final class Worker implements AutoCloseable {
                         partitions,
                         jars,
                         relay,
-                        copyCpu,
+                        networkMeter,
                         peers);
         FetchContext fetchContext =
                 new FetchContext(workerId, loop, directory, partitions, peers, relay, memory);
@@ -141,7 +142,7 @@ public final class Worker implements AutoCloseable {
                                 slots,
                                 leaks,
                                 supervisor.getCrashRecord(),
-                                copyCpu,
+                                networkMeter,
                                 config.compression()));
     }
 
@@ -181,6 +182,7 @@ public final class Worker implements AutoCloseable {
         relay.setLocalPeer(createPeer());
         supervisor.getCrashRecord().beginRecord(workerId, partitions.getBudgetBytes());
         loop.postAction(session::connectCoordinators);
+        networkMeter.startReports(loop, session, new ExternalCpuMeter(config.slotCount()));
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
         loop.runBlocking(directory::deleteAbandonedDirectories);
@@ -324,7 +326,6 @@ public final class Worker implements AutoCloseable {
                     Registration.newBuilder()
                             .setPeer(createPeer())
                             .setPool(config.pool())
-                            .setCopyCpuSecondsPerByte(config.copyCpuSecondsPerByte())
                             .setLaunchMicros(TimeUnit.MICROSECONDS.convert(config.launchDuration()))
                             .setSlotCount(config.slotCount())
                             .setDiskBudgetBytes(partitions.getBudgetBytes())

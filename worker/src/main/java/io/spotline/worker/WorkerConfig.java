@@ -31,7 +31,6 @@ public record WorkerConfig(
         Duration slowPeerTimeout,
         boolean isLoopbackTlsEnabled,
         Compression compression,
-        double copyCpuSecondsPerByte,
         Duration launchDuration,
         @Nullable CloudProvider cloudProvider,
         URI metadataUri) {
@@ -86,7 +85,6 @@ public record WorkerConfig(
         private Duration slowPeerTimeout = Duration.ofMillis(200);
         private boolean isLoopbackTlsEnabled;
         private @Nullable Compression compression;
-        private double copyCpuSecondsPerByte;
         private Duration launchDuration = Duration.ZERO;
         private @Nullable CloudProvider cloudProvider;
         private URI metadataUri = URI.create("http://169.254.169.254");
@@ -213,15 +211,6 @@ public record WorkerConfig(
             return this;
         }
 
-        /**
-         * Tells the policy the CPU time of a peer copy, both ends together. The default, 0, leaves
-         * it to the leader's measurement.
-         */
-        public Builder setCopyCpuSecondsPerByte(double copyCpuSecondsPerByte) {
-            this.copyCpuSecondsPerByte = copyCpuSecondsPerByte;
-            return this;
-        }
-
         /** The time for which the process ran before the worker's start. Jobs are billed for it. */
         public Builder setLaunchDuration(Duration launchDuration) {
             this.launchDuration = launchDuration;
@@ -255,7 +244,6 @@ public record WorkerConfig(
                     slowPeerTimeout,
                     isLoopbackTlsEnabled,
                     compression == null ? chooseCompression() : compression,
-                    copyCpuSecondsPerByte,
                     launchDuration,
                     cloudProvider,
                     metadataUri);

@@ -65,7 +65,7 @@ class TransferTest extends TestCluster {
     void copiesWholeFile() throws Exception {
         TransferFinished copy = copyPartition(partition, source, target);
         assertThat(copy.getOutcome()).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);
-        assertThat(copy.getCopyCpuMicros()).isPositive();
+
         assertThat(copy.getPartition())
                 .isEqualTo(partition.toBuilder().clearSpilledBytes().build());
         assertThat(target.getPartitionFile()).hasSameBinaryContentAs(source.getPartitionFile());

@@ -125,14 +125,6 @@ final class WorkerCommand implements Callable<Integer> {
             description = "The codec of partition files. Default: adaptive, and none on loopback.")
     private @Nullable Compression compression;
 
-    @Option(
-            names = "--copy-cpu",
-            paramLabel = "SECONDS_PER_GB",
-            converter = Converters.PositiveNumber.class,
-            description =
-                    "The CPU time of a peer copy at both ends, for the policy. Default: measured.")
-    private double copyCpuSecondsPerGb;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         Supervisor supervisor = Supervisor.attachToLauncher();
@@ -165,7 +157,6 @@ final class WorkerCommand implements Callable<Integer> {
         return builder.setCloudProvider(cloudProvider)
                 .setLaunchDuration(
                         Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()))
-                .setCopyCpuSecondsPerByte(copyCpuSecondsPerGb / 1e9)
                 .setLoopbackTlsEnabled(isLoopbackTlsEnabled)
                 .buildConfig();
     }

@@ -134,7 +134,8 @@ public final class JarRepository {
             entryNames =
                     useTemporaryFile(
                             file -> {
-                                store.downloadContentAddressedFile(layout.getJarUri(generation, sha256), file);
+                                store.downloadContentAddressedFile(
+                                        layout.getJarUri(generation, sha256), file);
                                 return indexJar(sha256, file);
                             });
         }

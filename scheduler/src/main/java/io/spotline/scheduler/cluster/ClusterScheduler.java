@@ -75,6 +75,7 @@ public final class ClusterScheduler implements Scheduler {
     private final Lineage lineage = new Lineage();
     private final RevocationEstimator estimator = new RevocationEstimator(fleet);
     private final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
+    private final CopyCostEstimator copyCosts = new CopyCostEstimator(fleet);
     private final LocationPublisher locations;
     private final Attempts attempts;
     private final Accountant accountant;
@@ -124,14 +125,13 @@ public final class ClusterScheduler implements Scheduler {
         locations = new LocationPublisher(outbox);
         attempts = new Attempts(fleet, lineage, locations, outbox);
 
-        CopyCostEstimator copyCosts = new CopyCostEstimator(fleet);
         accountant = new Accountant(jobsById.values(), fleet, outbox);
         forecaster = new Forecaster(config.autoscaling(), fleet, accountant, copyCosts, outbox);
         stalls = new StallDetector(config.minWorkerCount(), fleet, outbox);
 
         CopyPlacement placement = new CopyPlacement(fleet, estimator);
         copyBatcher = new CopyBatcher(fleet, outbox);
-        replicator = new Replicator(placement, copyBatcher, outbox);
+        replicator = new Replicator(placement, copyBatcher, copyCosts, outbox);
         checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
 
         progress = new JobProgress(lineage, outbox);
@@ -169,7 +169,6 @@ public final class ClusterScheduler implements Scheduler {
                         failures,
                         verifier,
                         planner,
-                        copyCosts,
                         outbox);
         lifecycle =
                 new WorkerLifecycle(
@@ -275,6 +274,7 @@ public final class ClusterScheduler implements Scheduler {
             case PIECE_STORED -> workerEvents.applyPiece(worker, event.getPieceStored());
             case AWAITING_PIECES_ATTEMPT_ID ->
                     workerEvents.applyWaitForPieces(worker, event.getAwaitingPiecesAttemptId());
+            case NETWORK_USAGE -> copyCosts.addUsage(event.getNetworkUsage());
             case SOURCE_READ -> sizer.applySourceRead(event.getSourceRead());
             case TASK_FAILED -> workerEvents.applyFailure(worker, event.getTaskFailed());
             case TRANSFER_FINISHED ->
@@ -313,6 +313,7 @@ public final class ClusterScheduler implements Scheduler {
             estimator.importStatistics(record.getStatistics());
             bandwidth.importEstimate(record.getStatistics().getStoreBytesPerSecond());
             inheritedStatistics = record.getStatistics();
+            copyCosts.importEstimate(record.getStatistics().getNetworkCpuSecondsPerByte());
         } else if (record.hasFleetChanged() && !hasStarted) {
             recordedFleet = record.getFleetChanged();
         } else if (record.hasFleetChanged()) {
@@ -513,6 +514,8 @@ public final class ClusterScheduler implements Scheduler {
                                 estimator
                                         .exportStatistics()
                                         .setSchedulerId(schedulerId)
+                                        .setNetworkCpuSecondsPerByte(
+                                                copyCosts.estimateCost().secondsPerByte())
                                         .setStoreBytesPerSecond(
                                                 bandwidth.getMeasuredBytesPerSecond())));
     }

@@ -1,81 +1,92 @@
 package io.spotline.scheduler.estimate;
 
+import io.spotline.protocol.message.NetworkUsage;
 import io.spotline.scheduler.state.Fleet;
 
-/** Estimates the CPU time of a peer copy, at both ends together, from the workers' reports. */
+/** Estimates what a peer copy costs and how fast copies arrive, from the fleet's own traffic. */
 public final class CopyCostEstimator {
     private static final double PRIOR_SECONDS_PER_BYTE = 2e-9;
-    private static final double PRIOR_SECONDS_PER_FILE = 5e-4;
 
-    /** The prior weighs as much as the copies that a worker makes before its code is compiled. */
-    private static final double PRIOR_BYTES_PER_WORKER = 128 << 20;
+    /** On the networks that were measured, a request cost as much as 50 to 100 KB. */
+    private static final double BYTES_PER_REQUEST = 64 << 10;
 
-    private static final double PRIOR_FILES_PER_WORKER = 64;
+    /** Commands, a thread and a file at both ends, beside the request. */
+    private static final double FILE_SECONDS = 5e-4;
 
-    /** The time of a smaller copy counts toward the cost per file. */
-    private static final long MIN_LARGE_FILE_BYTES = 512 << 10;
+    /** The prior weighs as much as this traffic per worker, and samples up to the larger amount. */
+    private static final double PRIOR_BYTES_PER_WORKER = 1 << 20;
 
-    /** Samples are discounted once they weigh this many times as much as the prior. */
-    private static final double MAX_SAMPLE_WEIGHT = 8;
+    private static final double WINDOW_BYTES_PER_WORKER = 256 << 20;
 
-    /** A ratio of sums that favors recent samples. */
-    private final class UnitCost {
-        private final double priorSeconds;
-        private final double priorUnitsPerWorker;
-        private double totalSeconds;
-        private double unitCount;
+    /** The throughput of copies is known after this time, and follows the latest such windows. */
+    private static final double MIN_BUSY_SECONDS_PER_WORKER = 0.1;
 
-        UnitCost(double priorSeconds, double priorUnitsPerWorker) {
-            this.priorSeconds = priorSeconds;
-            this.priorUnitsPerWorker = priorUnitsPerWorker;
-        }
+    private static final double WINDOW_BUSY_SECONDS_PER_WORKER = 30;
 
-        void addSample(double seconds, double units) {
-            totalSeconds += seconds;
-            unitCount += units;
-            double discount = Math.min(1, MAX_SAMPLE_WEIGHT * getPriorUnits() / unitCount);
-            totalSeconds *= discount;
-            unitCount *= discount;
-        }
+    /**
+     * The CPU time of a copy, at both ends together, is the sum of a part per byte and per file.
+     *
+     * @param bytesPerWorkerSecond the rate at which a worker with a backlog receives copies, beside
+     *     its other traffic; infinite until it has been measured
+     */
+    public record CopyCost(
+            double secondsPerByte, double secondsPerFile, double bytesPerWorkerSecond) {}
 
-        double estimateSeconds() {
-            return (Math.max(0, totalSeconds) + priorSeconds * getPriorUnits())
-                    / (unitCount + getPriorUnits());
-        }
+    /** A ratio of two sums that forgets samples beyond a window of the denominator. */
+    private static final class MovingRatio {
+        double numerator;
+        double denominator;
 
-        private double getPriorUnits() {
-            return priorUnitsPerWorker * Math.max(1, fleet.getWorkerCount());
+        void addSample(double addedNumerator, double addedDenominator, double window) {
+            double discount = Math.min(1, window / (denominator + addedDenominator));
+            numerator = discount * (numerator + addedNumerator);
+            denominator = discount * (denominator + addedDenominator);
         }
     }
 
-    /** The CPU time of a copy is the sum of both parts. */
-    public record CopyCost(double secondsPerByte, double secondsPerFile) {}
-
     private final Fleet fleet;
-    private final UnitCost byteCost = new UnitCost(PRIOR_SECONDS_PER_BYTE, PRIOR_BYTES_PER_WORKER);
-    private final UnitCost fileCost = new UnitCost(PRIOR_SECONDS_PER_FILE, PRIOR_FILES_PER_WORKER);
+    private final MovingRatio cpuSecondsPerByte = new MovingRatio();
+    private final MovingRatio bytesPerBusySecond = new MovingRatio();
+    private double priorSecondsPerByte = PRIOR_SECONDS_PER_BYTE;
 
     public CopyCostEstimator(Fleet fleet) {
         this.fleet = fleet;
     }
 
-    public void addCopy(long byteCount, long cpuMicros) {
-        double seconds = cpuMicros / 1e6;
-        if (byteCount >= MIN_LARGE_FILE_BYTES) {
-            byteCost.addSample(seconds - fileCost.estimateSeconds(), (double) byteCount);
-        } else {
-            fileCost.addSample(seconds - (double) byteCount * byteCost.estimateSeconds(), 1);
-        }
+    /** Continues from an earlier leader's estimate, unless {@code secondsPerByte} is 0. */
+    public void importEstimate(double secondsPerByte) {
+        priorSecondsPerByte = secondsPerByte > 0 ? secondsPerByte : priorSecondsPerByte;
     }
 
-    /** A cost per byte that workers declare replaces the measured one. */
+    public void addUsage(NetworkUsage usage) {
+        cpuSecondsPerByte.addSample(
+                usage.getCpuMicros() / 1e6,
+                usage.getByteCount() + BYTES_PER_REQUEST * usage.getRequestCount(),
+                WINDOW_BYTES_PER_WORKER * getWorkerCount());
+    }
+
+    /** Counts a copy whose destination has been receiving for {@code busyMicros} since its last. */
+    public void addCopy(long byteCount, long busyMicros) {
+        bytesPerBusySecond.addSample(
+                (double) byteCount,
+                busyMicros / 1e6,
+                WINDOW_BUSY_SECONDS_PER_WORKER * getWorkerCount());
+    }
+
     public CopyCost estimateCost() {
+        double priorBytes = PRIOR_BYTES_PER_WORKER * getWorkerCount();
+        double secondsPerByte =
+                (cpuSecondsPerByte.numerator + priorSecondsPerByte * priorBytes)
+                        / (cpuSecondsPerByte.denominator + priorBytes);
         return new CopyCost(
-                fleet.getWorkers().stream()
-                        .mapToDouble(worker -> worker.declaredCopyCpuSecondsPerByte)
-                        .filter(seconds -> seconds > 0)
-                        .average()
-                        .orElseGet(byteCost::estimateSeconds),
-                fileCost.estimateSeconds());
+                secondsPerByte,
+                FILE_SECONDS + BYTES_PER_REQUEST * secondsPerByte,
+                bytesPerBusySecond.denominator < MIN_BUSY_SECONDS_PER_WORKER * getWorkerCount()
+                        ? Double.POSITIVE_INFINITY
+                        : bytesPerBusySecond.numerator / bytesPerBusySecond.denominator);
+    }
+
+    private int getWorkerCount() {
+        return Math.max(1, fleet.getWorkerCount());
     }
 }

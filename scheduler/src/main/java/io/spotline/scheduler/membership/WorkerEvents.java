@@ -15,7 +15,6 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
-import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.policy.ProtectionPlanner;
 import io.spotline.scheduler.progress.Divisions;
@@ -45,7 +44,7 @@ public final class WorkerEvents {
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
     private final ProtectionPlanner planner;
-    private final CopyCostEstimator copyCosts;
+
     private final Outbox outbox;
 
     public WorkerEvents(
@@ -58,7 +57,6 @@ public final class WorkerEvents {
             FailureHandler failures,
             DeterminismVerifier verifier,
             ProtectionPlanner planner,
-            CopyCostEstimator copyCosts,
             Outbox outbox) {
         this.jobsById = jobsById;
         this.attempts = attempts;
@@ -69,7 +67,7 @@ public final class WorkerEvents {
         this.failures = failures;
         this.verifier = verifier;
         this.planner = planner;
-        this.copyCosts = copyCosts;
+
         this.outbox = outbox;
     }
 
@@ -229,8 +227,6 @@ public final class WorkerEvents {
                     counters.setCopiedBytes(
                             counters.getCopiedBytes()
                                     + (double) result.getPartition().getStoredBytes());
-                    copyCosts.addCopy(
-                            result.getPartition().getStoredBytes(), result.getCopyCpuMicros());
                 }
             }
             case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);

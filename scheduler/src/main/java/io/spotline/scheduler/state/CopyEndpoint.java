@@ -25,5 +25,9 @@ public final class CopyEndpoint {
     public final PriorityQueue<PlannedCopy> queue = new PriorityQueue<>();
     public final Map<Long, ActiveCopy> incomingById = new LinkedHashMap<>();
     public long incomingBytes;
+
+    /** The later of the end of the last incoming copy and the start of the oldest one. */
+    public long busySinceMicros;
+
     public int outgoingCount;
 }

@@ -22,9 +22,6 @@ public final class WorkerState {
     public final long diskBudgetBytes;
     public final long startMicros;
 
-    /** CPU time of both ends together, or 0. */
-    public final double declaredCopyCpuSecondsPerByte;
-
     /** Increases with each registration; breaks ties deterministically. */
     public final int sequenceNumber;
 
@@ -79,7 +76,7 @@ public final class WorkerState {
                 registration.getDiskBudgetBytes() > 0
                         ? registration.getDiskBudgetBytes()
                         : Long.MAX_VALUE;
-        this.declaredCopyCpuSecondsPerByte = registration.getCopyCpuSecondsPerByte();
+
         this.startMicros = nowMicros - registration.getUptimeMicros();
         this.sequenceNumber = sequenceNumber;
     }

@@ -2,6 +2,7 @@ package io.spotline.scheduler.transfer;
 
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.state.CopyEndpoint;
 import io.spotline.scheduler.state.CopyEndpoint.ActiveCopy;
 import io.spotline.scheduler.state.CopyEndpoint.PlannedCopy;
@@ -42,10 +43,16 @@ public final class Replicator {
 
     private final CopyPlacement placement;
     private final CopyBatcher batcher;
+    private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
     private long sequenceNumber;
 
-    public Replicator(CopyPlacement placement, CopyBatcher batcher, Outbox outbox) {
+    public Replicator(
+            CopyPlacement placement,
+            CopyBatcher batcher,
+            CopyCostEstimator copyCosts,
+            Outbox outbox) {
+        this.copyCosts = copyCosts;
         this.placement = placement;
         this.batcher = batcher;
         this.outbox = outbox;
@@ -88,8 +95,20 @@ public final class Replicator {
         }
     }
 
-    /** Ends a copy. Unless {@code replansAtOnce}, its partition waits for the next retry. */
-    public void finishCopy(WorkerState destination, long transferId, boolean replansAtOnce) {
+    public void finishCopy(WorkerState destination, long transferId, boolean isSuccess) {
+        CopyEndpoint endpoint = destination.copies;
+        ActiveCopy copy = endpoint.incomingById.get(transferId);
+        // Without a backlog, the time shows the latency of a copy and not the capacity for them.
+        if (copy != null && isSuccess && !endpoint.queue.isEmpty()) {
+            copyCosts.addCopy(
+                    copy.partition().storedBytes, outbox.getNowMicros() - endpoint.busySinceMicros);
+        }
+        endpoint.busySinceMicros = outbox.getNowMicros();
+        endCopy(destination, transferId, isSuccess);
+    }
+
+    /** Unless {@code replansAtOnce}, the copy's partition waits for the next retry. */
+    private void endCopy(WorkerState destination, long transferId, boolean replansAtOnce) {
         CopyEndpoint endpoint = destination.copies;
         ActiveCopy copy = endpoint.incomingById.remove(transferId);
         if (copy != null) {
@@ -164,6 +183,9 @@ public final class Replicator {
         }
         long transferId = outbox.createId();
         source.copies.outgoingCount++;
+        if (endpoint.incomingById.isEmpty()) {
+            endpoint.busySinceMicros = outbox.getNowMicros();
+        }
         endpoint.incomingById.put(transferId, new ActiveCopy(partition, source));
         endpoint.incomingBytes += partition.storedBytes;
         Transfer.Builder transfer = Transfer.newBuilder();
@@ -190,7 +212,7 @@ public final class Replicator {
                 .filter(entry -> predicate.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(transferId -> finishCopy(destination, transferId, true));
+                .forEach(transferId -> endCopy(destination, transferId, true));
     }
 
     /** Workers end the transfers of an ended job without reporting them. */

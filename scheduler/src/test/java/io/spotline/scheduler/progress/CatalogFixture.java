@@ -3,6 +3,7 @@ package io.spotline.scheduler.progress;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageLayout;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
 import io.spotline.scheduler.lineage.Attempts;
@@ -32,7 +33,12 @@ final class CatalogFixture {
         LocationPublisher locations = new LocationPublisher(outbox);
         Attempts attempts = new Attempts(fleet, lineage, locations, outbox);
         CopyPlacement placement = new CopyPlacement(fleet, new RevocationEstimator(fleet));
-        Replicator replicator = new Replicator(placement, new CopyBatcher(fleet, outbox), outbox);
+        Replicator replicator =
+                new Replicator(
+                        placement,
+                        new CopyBatcher(fleet, outbox),
+                        new CopyCostEstimator(fleet),
+                        outbox);
         CheckpointTransfers checkpoints =
                 new CheckpointTransfers(
                         fleet, lineage, attempts, new StoreBandwidthEstimator(), outbox);

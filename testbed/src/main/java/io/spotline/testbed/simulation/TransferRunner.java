@@ -24,8 +24,6 @@ final class TransferRunner {
         final SimulatedPartition partition;
         SimulatedStore.@Nullable Request storeRequest;
 
-        double cpuSeconds;
-
         ActiveTransfer(Transfer order, SimulatedPartition partition) {
             this.order = order;
             this.partition = partition;
@@ -87,19 +85,16 @@ final class TransferRunner {
                         + byteCount * network.copyCpuSecondsPerByte();
         worker.scheduleAfter(
                 worker.machine.receiveCopy(source, byteCount, cpuSeconds),
-                () -> finishCopy(transfer, source, replica.content, cpuSeconds));
+                () -> finishCopy(transfer, source, replica.content));
     }
 
     private void finishCopy(
-            ActiveTransfer transfer,
-            SimulatedWorker source,
-            PartitionContent content,
-            double cpuSeconds) {
+            ActiveTransfer transfer, SimulatedWorker source, PartitionContent content) {
         if (!worker.canReach(source)) {
             failAfterTimeout(transfer, source);
             return;
         }
-        transfer.cpuSeconds = cpuSeconds;
+
         cluster.meter.copiedBytes += (double) transfer.partition.storedBytes;
         storeReplica(transfer, content);
     }
@@ -211,8 +206,6 @@ final class TransferRunner {
                                             .setTransferId(transfer.order.getTransferId())
                                             .setKind(transfer.order.getKind())
                                             .setOutcome(outcome)
-                                            .setCopyCpuMicros(
-                                                    EventQueue.toMicros(transfer.cpuSeconds))
                                             .setPartition(info)));
         }
     }

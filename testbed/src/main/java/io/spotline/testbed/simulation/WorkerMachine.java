@@ -1,5 +1,7 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.message.NetworkUsage;
+import io.spotline.protocol.message.WorkerEvent;
 import java.util.BitSet;
 
 /**
@@ -10,6 +12,7 @@ final class WorkerMachine {
     /** Multiples of this number are evenly distributed modulo 1, for any fleet size. */
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
+    private static final double REPORT_INTERVAL_SECONDS = 2;
     private static final double TIMER_RESOLUTION_SECONDS = 1e-6;
 
     /** The CPU speed, relative to the fleet's mean. */
@@ -28,6 +31,10 @@ final class WorkerMachine {
     private final SharedResource inboundCopyLimit = new SharedResource();
     private final SharedResource outboundCopyLimit = new SharedResource();
     private final BitSet connectedWorkerIds = new BitSet();
+    private double servedBytes;
+    private long servedRequestCount;
+    private double servingCpuSeconds;
+    private double nextReportSeconds;
 
     WorkerMachine(SimulatedCluster cluster, SimulatedWorker worker) {
         this.cluster = cluster;
@@ -64,6 +71,8 @@ final class WorkerMachine {
     }
 
     double serveFetch(double byteCount, int requestCount) {
+        recordServing(
+                byteCount, requestCount, network.computeFetchCpuSeconds(byteCount, requestCount));
         return addFetch(outboundLink, byteCount, requestCount);
     }
 
@@ -86,6 +95,7 @@ final class WorkerMachine {
     double receiveCopy(SimulatedWorker source, double byteCount, double cpuSeconds) {
         connectToPeer(source);
         WorkerMachine sender = source.machine;
+        sender.recordServing(byteCount, 1, cpuSeconds);
         return Math.max(
                 addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
                 sender.addCopy(
@@ -128,5 +138,25 @@ final class WorkerMachine {
                         copyLimit.addCopyWork(
                                 nowSeconds, byteCount / network.copyBytesPerSecond()));
         return Math.max(transferSeconds, cpu.addCopyWork(nowSeconds, cpuSeconds * cpuTimeFactor));
+    }
+
+    /** {@code cpuSeconds} is the time of both ends, which real workers report separately. */
+    private void recordServing(double byteCount, int requestCount, double cpuSeconds) {
+        servedBytes += byteCount;
+        servedRequestCount += requestCount;
+        servingCpuSeconds += cpuSeconds;
+        if (cluster.clock.getNowSeconds() >= nextReportSeconds && worker.isResponsive()) {
+            nextReportSeconds = cluster.clock.getNowSeconds() + REPORT_INTERVAL_SECONDS;
+            worker.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setNetworkUsage(
+                                    NetworkUsage.newBuilder()
+                                            .setByteCount((long) servedBytes)
+                                            .setRequestCount(servedRequestCount)
+                                            .setCpuMicros(EventQueue.toMicros(servingCpuSeconds))));
+            servedBytes = 0;
+            servedRequestCount = 0;
+            servingCpuSeconds = 0;
+        }
     }
 }

@@ -44,7 +44,7 @@ public final class PartitionServer implements AutoCloseable {
             PartitionStore partitions,
             JarCache jars,
             BroadcastRelay relay,
-            CopyCpuMeter copyCpu,
+            NetworkMeter networkMeter,
             PeerClient peers) {
         this.credentials = credentials;
         transport = new Transport(credentials, "worker-server", threadCount);
@@ -52,7 +52,7 @@ public final class PartitionServer implements AutoCloseable {
                 new ResponseQueue.Services(
                         new ResponseEncoder(partitions, jars, relay),
                         peers,
-                        copyCpu,
+                        networkMeter,
                         new AtomicLong());
     }
 

@@ -42,7 +42,7 @@ final class ResponseQueue {
     record Services(
             ResponseEncoder encoder,
             PeerClient peers,
-            CopyCpuMeter copyCpu,
+            NetworkMeter networkMeter,
             AtomicLong bufferedBytes) {}
 
     private static final class PendingRequest {
@@ -113,13 +113,7 @@ final class ResponseQueue {
         if (isClosed || isWriting || permittedRequests.isEmpty()) {
             return;
         }
-        if (isCopyNext()) {
-            long startNanos = services.copyCpu().getThreadNanos();
-            sendBatch(0);
-            services.copyCpu().addSendingTime(startNanos);
-        } else {
-            sendBatch(isWithinBudget() ? MAX_BATCH_BYTES : 0);
-        }
+        sendBatch(isWithinBudget() && !isCopyNext() ? MAX_BATCH_BYTES : 0);
     }
 
     private void updateAutoRead() {
@@ -141,6 +135,7 @@ final class ResponseQueue {
                             .encodeResponse(
                                     pending.request, getMaxPayloadBytes(pending), context.alloc());
             batchBytes += frame.readableBytes();
+            services.networkMeter().addResponse(frame.readableBytes());
             lastWrite = writeResponse(pending, frame);
         } while (batchBytes < maxBatchBytes && !permittedRequests.isEmpty() && !isCopyNext());
         isWriting = true;

@@ -151,7 +151,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private Result downloadPartition() throws IOException {
         Path file = downloadFile;
         boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
-        long startNanos = services.copyCpu().getThreadNanos();
+        long startNanos = services.networkMeter().getThreadNanos();
         try {
             long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);
             PartitionInfo info =
@@ -163,7 +163,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                 info = info.toBuilder().setPieceRange(transfer.getPieceRange()).build();
             }
             if (isCopy) {
-                services.copyCpu().addStoringTime(startNanos);
+                services.networkMeter().addStoringTime(startNanos);
             }
             return createSuccess(info, file);
         } catch (IOException e) {
@@ -235,9 +235,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                 && !updateInventory(result)) {
             result = createFailure(TransferOutcome.TRANSFER_OUTCOME_FAILED);
         }
-        boolean isCopied =
-                transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
-                        && result.outcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
+
         services.events()
                 .reportEvent(
                         WorkerEvent.newBuilder()
@@ -246,10 +244,6 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                                 .setTransferId(transfer.getTransferId())
                                                 .setKind(transfer.getKind())
                                                 .setOutcome(result.outcome())
-                                                .setCopyCpuMicros(
-                                                        isCopied
-                                                                ? services.copyCpu().takeMicros()
-                                                                : 0)
                                                 .setPartition(result.info())));
     }
 

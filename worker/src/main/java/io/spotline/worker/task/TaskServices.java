@@ -5,8 +5,8 @@ import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.process.CrashRecord;
-import io.spotline.worker.shuffle.CopyCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PeerDownloader;
 
 /** The parts of a worker that all its jobs share. */
@@ -18,7 +18,7 @@ public record TaskServices(
         SlotPool slots,
         LeakMonitor leaks,
         CrashRecord crashRecord,
-        CopyCpuMeter copyCpu,
+        NetworkMeter networkMeter,
         Compression compression) {
     WorkerLoop getLoop() {
         return fetchContext.loop();

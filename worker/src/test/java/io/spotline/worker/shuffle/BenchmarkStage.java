@@ -54,7 +54,7 @@ final class BenchmarkStage implements AutoCloseable {
                                 holder,
                                 new JarCache(directory),
                                 new BroadcastRelay(),
-                                new CopyCpuMeter(),
+                                new NetworkMeter(),
                                 peers)
                         .bindPort(Addresses.parseAddress("127.0.0.1:0"));
         LocationUpdate.Builder update = LocationUpdate.newBuilder();
