@@ -97,8 +97,9 @@ final class JobReporter {
     }
 
     /**
-     * Takes an unfinished job's compute and billed times from its last committed {@code accounting}
-     * record. A new leader continues from that record, so the scheduler's values could decrease.
+     * Takes an unfinished job's wall, compute and billed times from its last committed {@code
+     * accounting} record. A new leader continues from that record, so the scheduler's values could
+     * decrease.
      */
     private JobReport replaceUnreplicatedTimes(long jobId, JobReport report) {
         Optional<JobMetadata> job = leader.getState().findJob(jobId);
@@ -115,6 +116,7 @@ final class JobReporter {
                         .map(MetadataRecord::getAccounting)
                         .orElseGet(JobReport::getDefaultInstance);
         return report.toBuilder()
+                .setWallSeconds(accounting.getWallSeconds())
                 .setComputeSeconds(accounting.getComputeSeconds())
                 .setRecomputedSeconds(accounting.getRecomputedSeconds())
                 .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())

@@ -132,7 +132,8 @@ public final class ClusterScheduler implements Scheduler {
         CopyPlacement placement = new CopyPlacement(fleet, estimator);
         copyBatcher = new CopyBatcher(fleet, outbox);
         replicator = new Replicator(placement, copyBatcher, copyCosts, outbox);
-        checkpoints = new CheckpointTransfers(fleet, lineage, attempts, bandwidth, outbox);
+        checkpoints =
+                new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
         progress = new JobProgress(lineage, outbox);
         PartitionCatalog catalog =

@@ -40,6 +40,9 @@ public sealed class Partition permits Piece {
     /** The number of tasks and uploads that wait for this partition in particular. */
     public int demandCount;
 
+    /** Exceeds the stage's copy count if the holders so far cannot upload the partition. */
+    public byte minCopyCount;
+
     Partition(StageRun stage, int index) {
         this.stage = stage;
         this.index = index;
@@ -59,7 +62,7 @@ public sealed class Partition permits Piece {
 
     /** Returns the number of workers without a notice that should hold this file. */
     public int getTargetCopyCount() {
-        return stage.copies.targetCount;
+        return Math.max(minCopyCount, stage.copies.targetCount);
     }
 
     public PartitionKey createKey() {

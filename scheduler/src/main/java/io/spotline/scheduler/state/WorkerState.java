@@ -66,6 +66,9 @@ public final class WorkerState {
 
     public int quarantineCount;
 
+    /** Checkpoint uploads that have failed since the last one that did not. */
+    public int failedUploadCount;
+
     WorkerState(Registration registration, int sequenceNumber, long nowMicros) {
         this.id = registration.getPeer().getWorkerId();
         this.peer = registration.getPeer();

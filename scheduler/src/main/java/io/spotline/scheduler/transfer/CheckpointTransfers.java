@@ -51,6 +51,7 @@ public final class CheckpointTransfers {
     private static final int RESTORES_PER_WORKER = 2;
     private static final int MAX_RESTORE_COUNT = 128;
     private static final long RETRY_DELAY_MICROS = 200_000;
+    private static final int FAILING_WRITER_THRESHOLD = 2;
 
     private record StoreTransfer(
             Partition partition, WorkerState worker, long objectId, long startMicros) {}
@@ -65,6 +66,7 @@ public final class CheckpointTransfers {
     private final Fleet fleet;
     private final Lineage lineage;
     private final Attempts attempts;
+    private final Replicator replicator;
     private final Outbox outbox;
     private final StoreBandwidthEstimator bandwidth;
     private long uploadingBytes;
@@ -77,8 +79,10 @@ public final class CheckpointTransfers {
             Fleet fleet,
             Lineage lineage,
             Attempts attempts,
+            Replicator replicator,
             StoreBandwidthEstimator bandwidth,
             Outbox outbox) {
+        this.replicator = replicator;
         this.fleet = fleet;
         this.lineage = lineage;
         this.attempts = attempts;
@@ -199,7 +203,11 @@ public final class CheckpointTransfers {
     }
 
     public void finishUpload(Partition partition, TransferFinished result) {
+        StoreTransfer upload = uploadsById.get(result.getTransferId());
         boolean isTracked = removeTransfer(result.getTransferId());
+        if (upload != null) {
+            recordUploadOutcome(upload, result.getOutcome());
+        }
         if (result.getOutcome() != TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
             retryMicros = outbox.getNowMicros() + RETRY_DELAY_MICROS;
             // Other partitions go first, in case only this holder cannot reach the store.
@@ -225,6 +233,20 @@ public final class CheckpointTransfers {
                                             .setStageIndex(partition.stage.index)
                                             .setPartitionIndex(partition.index)
                                             .setObjectId(result.getTransferId())));
+        }
+    }
+
+    /** A partition whose holders all fail their uploads is copied to one more worker. */
+    private void recordUploadOutcome(StoreTransfer upload, TransferOutcome outcome) {
+        WorkerState writer = upload.worker();
+        writer.failedUploadCount =
+                outcome == TransferOutcome.TRANSFER_OUTCOME_FAILED
+                        ? writer.failedUploadCount + 1
+                        : 0;
+        Partition partition = upload.partition();
+        if (partition.holders.stream()
+                .allMatch(holder -> holder.failedUploadCount >= FAILING_WRITER_THRESHOLD)) {
+            replicator.addHolder(partition);
         }
     }
 
@@ -367,8 +389,11 @@ public final class CheckpointTransfers {
                 WorkerState writer =
                         Collections.min(
                                 partition.holders,
-                                Comparator.comparing(
-                                        holder -> holder.isDraining || !holder.reachesStore));
+                                Comparator.<WorkerState>comparingInt(
+                                                holder -> holder.failedUploadCount)
+                                        .thenComparing(
+                                                holder ->
+                                                        holder.isDraining || !holder.reachesStore));
                 startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, partition, writer, uploadsById);
             }
         }

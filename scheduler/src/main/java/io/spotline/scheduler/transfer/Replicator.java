@@ -29,6 +29,7 @@ import java.util.function.Predicate;
  */
 public final class Replicator {
     private static final int MAX_RETRY_COUNT = 2000;
+    private static final int MAX_UPLOAD_HOLDER_COUNT = 4;
     private static final int MIN_ACTIVE_COPIES = 2;
     private static final int MAX_ACTIVE_COPIES = 16;
     private static final long MAX_ACTIVE_BYTES = 64L << 20;
@@ -69,6 +70,13 @@ public final class Replicator {
         if (stage.copies.changeTarget(copyCount)) {
             stage.partitions.stream().filter(Partition::isAvailable).forEach(this::markChanged);
         }
+    }
+
+    /** Copies {@code partition} to one more worker, unless it has many holders already. */
+    void addHolder(Partition partition) {
+        partition.minCopyCount =
+                (byte) Math.min(MAX_UPLOAD_HOLDER_COUNT, partition.holders.size() + 1);
+        markChanged(partition);
     }
 
     public void retryDeferredCopies() {

@@ -10,6 +10,11 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
@@ -196,5 +201,29 @@ class FailureHandlingTest {
         assertThat(second.task().getKey()).isEqualTo(first.task().getKey());
         assertThat(second.workerId()).isNotEqualTo(first.workerId());
         assertThat(cluster.findFailure().orElseThrow().getOperatorName()).isEqualTo("operator1");
+    }
+
+    @Test
+    void copiesPartitionWhoseHolderCannotUploadIt() {
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.CHECKPOINT_ALL);
+        cluster.finishTask(1);
+
+        for (int count = 0; count < 2; count++) {
+            Transfer upload = cluster.transfersByWorkerId.get(1L).getLast();
+            TransferFinished.Builder result =
+                    TransferFinished.newBuilder()
+                            .setTransferId(upload.getTransferId())
+                            .setKind(upload.getKind())
+                            .setOutcome(TransferOutcome.TRANSFER_OUTCOME_FAILED);
+            result.getPartitionBuilder().setKey(upload.getKey());
+            cluster.reportEvent(1, WorkerEvent.newBuilder().setTransferFinished(result));
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.transfersByWorkerId.get(2L))
+                .extracting(Transfer::getKind)
+                .containsExactly(TransferKind.TRANSFER_KIND_COPY);
     }
 }

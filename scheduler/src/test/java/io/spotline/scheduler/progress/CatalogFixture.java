@@ -41,7 +41,12 @@ final class CatalogFixture {
                         outbox);
         CheckpointTransfers checkpoints =
                 new CheckpointTransfers(
-                        fleet, lineage, attempts, new StoreBandwidthEstimator(), outbox);
+                        fleet,
+                        lineage,
+                        attempts,
+                        replicator,
+                        new StoreBandwidthEstimator(),
+                        outbox);
         catalog =
                 new PartitionCatalog(
                         lineage,
