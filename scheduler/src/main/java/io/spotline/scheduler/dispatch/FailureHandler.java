@@ -90,11 +90,12 @@ public final class FailureHandler {
             Task task, PositionRange range, WorkerState worker, Failure failure) {
         TaskFailures failures = getFailures(task);
         int faultCount = failures.taskFaults.addRange(range);
-        failures.taskFaultWorkers.add(worker);
+        failures.taskFaultWorkerIds.add(worker.id);
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
-                failures.taskFaultWorkers.size() >= MAX_TASK_FAULT_COUNT
-                        || failures.taskFaultWorkers.containsAll(fleet.getWorkersByLoad());
+                failures.taskFaultWorkerIds.size() >= MAX_TASK_FAULT_COUNT
+                        || fleet.getWorkersByLoad().stream()
+                                .allMatch(other -> failures.taskFaultWorkerIds.contains(other.id));
         if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }

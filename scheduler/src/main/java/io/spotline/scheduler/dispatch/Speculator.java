@@ -80,6 +80,7 @@ public final class Speculator {
                                 : (double) (nowMicros - stage.progress.startMicros);
                 intervalMicros =
                         Math.min(intervalMicros, (long) (taskMicros / SCANS_PER_TASK_TIME));
+                markHangingAttempts(stage);
                 if (stage.inputEdges.blocksAllTasks()) {
                     continue;
                 }
@@ -110,6 +111,19 @@ public final class Speculator {
         urgentAttempts.forEach(this::duplicateAttempt);
         // The latest attempts have the longest exposure ahead of them.
         hedgedAttempts.reversed().forEach(this::duplicateAttempt);
+    }
+
+    /** A rebuild of lost inputs is worth its cost only for an attempt that is far overdue. */
+    private void markHangingAttempts(StageRun stage) {
+        double minMicros = FIRST_TASK_HANGING_MICROS + HANGING_FACTOR * stage.results.maxTaskMicros;
+        for (Attempt attempt : stage.attempts) {
+            if (attempt.hasStarted
+                    && !attempt.isBlocked
+                    && outbox.getNowMicros() - attempt.progressMicros > minMicros
+                    && isStraggling(attempt, stage.results.getMeanTaskMicros())) {
+                attempts.markHanging(attempt);
+            }
+        }
     }
 
     private void duplicateAttempt(Attempt attempt) {

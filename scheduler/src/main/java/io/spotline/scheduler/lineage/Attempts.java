@@ -2,6 +2,7 @@ package io.spotline.scheduler.lineage;
 
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
@@ -227,9 +228,28 @@ public final class Attempts {
     public void cancelAttempt(Attempt attempt) {
         attempt.task.stage.job.addRecomputedMicros(attempt.getSlotMicros(outbox.getNowMicros()));
         if (attempt.worker.isRegistered) {
-            outbox.getMessage(attempt.worker).addCancelledAttemptIds(attempt.id);
+            withdrawLease(outbox.getMessage(attempt.worker), attempt.id);
         }
         removeAttempt(attempt);
+    }
+
+    /** A worker applies a message's cancellations before its leases, so it must not get both. */
+    private static void withdrawLease(LeaderMessage.Builder message, long attemptId) {
+        for (int index = 0; index < message.getTasksCount(); index++) {
+            if (message.getTasks(index).getAttemptId() == attemptId) {
+                message.removeTasks(index);
+                return;
+            }
+        }
+        message.addCancelledAttemptIds(attemptId);
+    }
+
+    /** Makes the task demand its inputs again, so that a duplicate can read them. */
+    public void markHanging(Attempt attempt) {
+        if (!attempt.isHanging) {
+            attempt.isHanging = true;
+            lineage.markChanged(attempt.task.partition);
+        }
     }
 
     /** Cancels rebuilds whose demand has ended: nothing would rebuild their inputs. */

@@ -185,7 +185,8 @@ public final class Divisions {
         lineage.updateDemand(
                 task,
                 coverage.gaps().stream().anyMatch(gap -> task.needsInputs(gap.extracts()))
-                        || task.attempts.stream().anyMatch(Attempt::needsInputs));
+                        || task.attempts.stream()
+                                .anyMatch(attempt -> attempt.needsInputs() || attempt.isHanging));
     }
 
     private void endDivision(Task task) {

@@ -46,6 +46,9 @@ public final class Attempt {
 
     public boolean wasDuplicated;
 
+    /** Whether the task no longer counts on this attempt to finish. */
+    public boolean isHanging;
+
     public Attempt(long id, Task task, WorkerState worker, Division.Gap gap, long nowMicros) {
         this.id = id;
         this.task = task;

@@ -41,7 +41,7 @@ public final class Task {
     /** Returns whether one of the attempts has all of its inputs. */
     public boolean hasFetchedInputs() {
         for (Attempt attempt : attempts) {
-            if (attempt.hasFetchedInputs) {
+            if (attempt.hasFetchedInputs && !attempt.isHanging) {
                 return true;
             }
         }

@@ -17,7 +17,7 @@ public final class TaskFailures {
 
     public final FailedRanges taskFaults = new FailedRanges();
 
-    public final Set<WorkerState> taskFaultWorkers = new HashSet<>();
+    public final Set<Long> taskFaultWorkerIds = new HashSet<>();
     public int workerFaultCount;
     public long firstWorkerFaultMicros;
 

@@ -106,6 +106,27 @@ class FailureHandlingTest {
     }
 
     @Test
+    void rebuildsTheLostInputOfAHangingAttempt() {
+        startJob(1, 1);
+        cluster.addWorker(2, 1);
+        Lease source = cluster.leases.getFirst();
+        cluster.finishTask(1);
+        Lease sink = cluster.leases.getFirst();
+        cluster.startTask(sink);
+        cluster.reportEvent(
+                source.workerId(),
+                WorkerEvent.newBuilder().setCorruptPartition(source.task().getKey()));
+        assertThat(cluster.leases).containsExactly(sink);
+
+        cluster.advanceTime(200_000_000);
+        cluster.advanceTime(1_000_000);
+        assertThat(cluster.finishTask(1).getStageIndex()).isZero();
+        cluster.advanceTime(1_000_000);
+
+        assertThat(cluster.leases).map(Lease::getStageIndex).containsExactly(1, 1);
+    }
+
+    @Test
     void failsJobThatNoWorkerCanRun() {
         startJob(2, 1);
 

@@ -58,7 +58,13 @@ final class InvariantChecker {
         for (PartitionKey key : message.getDeletedPartitionsList()) {
             cluster.getPartition(key).wasDeletedByLeader = true;
         }
-        message.getTasksList().forEach(this::checkTask);
+        for (TaskSpec spec : message.getTasksList()) {
+            require(
+                    !message.getCancelledAttemptIdsList().contains(spec.getAttemptId()),
+                    "one message cancels and then leases attempt_id=%d",
+                    spec.getAttemptId());
+            checkTask(spec);
+        }
         message.getTransfersList().forEach(this::checkTransfer);
     }
 

@@ -245,16 +245,45 @@ final class RandomSchedule {
                                             attempt.phase == TaskAttempt.Phase.COMPUTING
                                                     && attempt.storeRequest == null)
                             .findFirst()
-                            .ifPresent(worker.tasks::hangAttempt);
+                            .ifPresent(attempt -> hangAttempt(worker, attempt));
             case BROKEN_WORKER ->
-                    worker.tasks.failureKind =
+                    breakWorker(
+                            worker,
                             random.nextBoolean()
                                     ? FailureKind.FAILURE_KIND_TASK
-                                    : FailureKind.FAILURE_KIND_WORKER;
+                                    : FailureKind.FAILURE_KIND_WORKER);
             case CANCELLATION -> {
                 cancelledJobs.add(job);
                 cluster.leader.cancelJob(job);
             }
+        }
+    }
+
+    /** The attempt ends by itself only if autoscaling has left no worker for a duplicate. */
+    private void hangAttempt(SimulatedWorker worker, TaskAttempt attempt) {
+        worker.tasks.hangAttempt(attempt);
+        worker.scheduleAfter(
+                1000,
+                () -> {
+                    long brokenCount =
+                            cluster.getLiveWorkers().stream()
+                                    .filter(other -> other.tasks.failureKind != null)
+                                    .count();
+                    if (cluster.leader.countActiveWorkers() - brokenCount < 2) {
+                        worker.tasks.cancelAttempt(attempt.spec.getAttemptId());
+                    }
+                });
+    }
+
+    /** Has no effect unless the jobs' data fits on the disks of the other workers. */
+    private void breakWorker(SimulatedWorker worker, FailureKind kind) {
+        double storedBytes =
+                jobs.stream()
+                        .flatMap(job -> job.stages.stream())
+                        .mapToDouble(stage -> stage.profile.storedBytes())
+                        .sum();
+        if (storedBytes <= (cluster.fleet.workerCount() - 1) * cluster.fleet.diskBudgetBytes()) {
+            worker.tasks.failureKind = kind;
         }
     }
 
