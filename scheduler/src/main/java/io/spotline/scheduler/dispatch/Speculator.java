@@ -183,7 +183,11 @@ public final class Speculator {
         if (stage.results.count == 0) {
             return elapsedMicros > FIRST_TASK_HANGING_MICROS
                     && stage.attempts.stream()
-                            .allMatch(other -> other == attempt || other.isAwaitingPieces);
+                            .allMatch(
+                                    other ->
+                                            other == attempt
+                                                    || other.isAwaitingPieces
+                                                    || !other.hasStarted);
         }
         return elapsedMicros
                 > MIN_STRAGGLER_MICROS

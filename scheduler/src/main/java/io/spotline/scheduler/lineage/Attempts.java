@@ -180,6 +180,11 @@ public final class Attempts {
         head.progressMicros = outbox.getNowMicros();
         head.isAwaitingPieces = true;
         updateBlocking(head);
+        // A hanging original may occupy the slot that the remaining pieces wait for.
+        head.task.attempts.stream()
+                .filter(other -> other != head && other.isHead() && other.isHanging)
+                .toList()
+                .forEach(this::cancelAttempt);
     }
 
     /**

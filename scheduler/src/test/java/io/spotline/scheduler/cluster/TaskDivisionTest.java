@@ -204,6 +204,19 @@ class TaskDivisionTest {
     }
 
     @Test
+    void cancelsAHangingHeadOnceItsDuplicateWaitsForPieces() {
+        finishPiece(helper, PIECE_ID);
+        cluster.advanceTime(200_000_000);
+        Lease original = head;
+        head = cluster.leases.getLast();
+        assertThat(cluster.leases).containsExactly(original, head);
+
+        finishHeadRange();
+
+        assertThat(cluster.leases).containsExactly(head);
+    }
+
+    @Test
     void duplicatesAHangingHelperOfTheOnlyTask() {
         finishHeadRange();
 
