@@ -32,9 +32,26 @@ public interface Dataset<T> {
     <R> Dataset<R> mapWithIndex(
             Class<R> resultType, BiFunction<Long, ? super T, ? extends R> function);
 
-    /** Transforms each record with random access to {@code table}, which every worker loads. */
+    /**
+     * Transforms each record with random access to {@code table}, which every worker loads whatever
+     * its size. For a table that grows with the input, declare the keys instead.
+     */
     <K, V, R> Dataset<R> flatMapWithLookup(
             KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function);
+
+    /**
+     * Transforms each record with access to some keys of {@code table}. Above the {@linkplain
+     * Pipeline#setBroadcastLimit broadcast limit}, each task receives only the rows of the keys
+     * that its records declare. The result is the same.
+     *
+     * @param emitKeys emits every key that {@code function} may look up for a record. Looking up
+     *     another key can fail the job, and never gives a wrong result.
+     */
+    <K, V, R> Dataset<R> flatMapWithLookup(
+            KeyedDataset<K, V> table,
+            FlatMapFunction<T, K> emitKeys,
+            Class<R> resultType,
+            LookupFunction<T, K, V, R> function);
 
     /**
      * Writes each record and a line feed to the standard input of {@code command}, and returns the

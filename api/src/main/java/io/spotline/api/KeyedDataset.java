@@ -14,8 +14,10 @@ import java.util.function.Function;
  */
 public interface KeyedDataset<K, T> {
     /**
-     * Marks this dataset as small enough for every worker to load. As the {@code other} side of
-     * {@link #join}, {@link #leftJoin} or {@link #antiJoin}, it avoids the shuffle of both sides.
+     * Marks this dataset as a lookup table. As the {@code other} side of {@link #join}, {@link
+     * #leftJoin} or {@link #antiJoin}, it leaves the left records in their partitions and in order.
+     * Every worker loads it, unless it exceeds the {@linkplain Pipeline#setBroadcastLimit broadcast
+     * limit}; then each task receives only the rows of its own keys.
      */
     KeyedDataset<K, T> broadcast();
 

@@ -22,6 +22,13 @@ public interface Pipeline {
 
     String getArgument(String name, String defaultValue);
 
+    /**
+     * Sets the largest encoded size of a table that every worker loads for a broadcast join or a
+     * lookup with declared keys; a larger table is partitioned. It applies to each table of the job
+     * and never changes the output. The default is 256 MiB.
+     */
+    void setBroadcastLimit(long limitBytes);
+
     /** Reads one record per line of UTF-8 text, without the line terminator. */
     Dataset<String> readText(String glob);
 

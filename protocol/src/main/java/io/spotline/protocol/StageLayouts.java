@@ -4,6 +4,7 @@ import io.spotline.protocol.message.DividedRange;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageLayout;
@@ -18,10 +19,16 @@ public final class StageLayouts {
     /** A task's range of buckets, and its index among the tasks of that range. */
     private record RangePart(int rangeIndex, int partIndex, int partCount) {}
 
+    /** The assumed size of a lookup's rows for one request, relative to the request. */
+    private static final int RESPONSE_SIZE_FACTOR = 64;
+
     private StageLayouts() {}
 
     /** Returns the layout of {@code stage}; {@code inputs} is parallel to its inputs. */
     public static StageLayout chooseLayout(Stage stage, List<InputShape> inputs) {
+        if (!inputs.isEmpty() && ConditionalStages.isSkipped(stage, inputs.getLast().rawBytes())) {
+            return StageLayout.getDefaultInstance();
+        }
         int taskCount = chooseTaskCount(stage, inputs);
         List<DividedRange> dividedRanges = List.of();
         if (stage.getDivisibleRanges()) {
@@ -33,12 +40,25 @@ public final class StageLayouts {
             }
             taskCount += countExtraTasks(dividedRanges);
         }
-        boolean isShuffled = stage.getOutputKind() == OutputKind.OUTPUT_KIND_SHUFFLED;
+
         return StageLayout.newBuilder()
                 .setTaskCount(taskCount)
                 .addAllDividedRanges(dividedRanges)
-                .setBucketCount(isShuffled ? PartitionCounts.chooseBucketCount(taskCount) : 1)
+                .setBucketCount(chooseBucketCount(stage, inputs, taskCount))
                 .build();
+    }
+
+    private static int chooseBucketCount(Stage stage, List<InputShape> inputs, int taskCount) {
+        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SHUFFLED) {
+            return 1;
+        }
+        return switch (stage.getLookupStep()) {
+            case LOOKUP_STEP_TABLE -> PartitionCounts.MAX_TASK_COUNT;
+            case LOOKUP_STEP_RESPONSES ->
+                    PartitionCounts.chooseBucketCount(
+                            Math.max(taskCount, inputs.getFirst().layout().getTaskCount()));
+            case LOOKUP_STEP_NONE, UNRECOGNIZED -> PartitionCounts.chooseBucketCount(taskCount);
+        };
     }
 
     private static int chooseTaskCount(Stage stage, List<InputShape> inputs) {
@@ -62,6 +82,10 @@ public final class StageLayouts {
             if (kind == InputKind.INPUT_KIND_NARROW || kind == InputKind.INPUT_KIND_SHUFFLE) {
                 rawBytes += input.rawBytes();
             }
+        }
+        if (stage.getLookupStep() == LookupStep.LOOKUP_STEP_RESPONSES) {
+            // The stage's work follows its output, which is much larger than its input.
+            rawBytes += RESPONSE_SIZE_FACTOR * inputs.getFirst().rawBytes();
         }
         int countBySize = PartitionCounts.chooseTaskCount(rawBytes);
         if (narrowPartitionCount > 0) {
@@ -190,11 +214,26 @@ public final class StageLayouts {
                 }
                 case INPUT_KIND_SUMMARY ->
                         range.setFirstBucket(bucketCount).setEndBucket(bucketCount + 1);
-                case INPUT_KIND_BROADCAST, UNRECOGNIZED -> {}
+                case INPUT_KIND_ADDRESSED ->
+                        range.setFirstBucket(
+                                        findAddressedBucket(bucketCount, taskCount, partitionIndex))
+                                .setEndBucket(
+                                        findAddressedBucket(
+                                                bucketCount, taskCount, partitionIndex + 1));
+                case INPUT_KIND_BROADCAST, INPUT_KIND_CONDITION, UNRECOGNIZED -> {}
             }
+            if (!ConditionalStages.isRead(stage.getInputs(index), inputs.get(index))) {
+                range.setEndPartition(0);
+            }
+
             ranges.add(range.build());
         }
         return ranges;
+    }
+
+    /** Returns the first bucket that task {@code taskIndex} reads from an ADDRESSED input. */
+    public static int findAddressedBucket(int bucketCount, int taskCount, int taskIndex) {
+        return computeBoundary(bucketCount, taskCount, taskIndex);
     }
 
     private static int findMinBucketCount(Stage stage, List<InputShape> inputs) {

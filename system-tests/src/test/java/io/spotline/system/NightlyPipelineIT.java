@@ -108,6 +108,32 @@ class NightlyPipelineIT {
         assertThat(TestFiles.readParts(directory.resolve("spill"))).isEqualTo(expectedParts);
     }
 
+    @Test
+    void partitionedTablesSurviveRevocationsAndLeaderChange() throws Exception {
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                """
+                time_s,event,target,value
+                2,revoke,0,0
+                3,restore,0,
+                4,kill_leader,,5
+                6,revoke,1,0
+                7,restore,1,
+                """);
+
+        JsonObject report =
+                runPipeline(
+                        "partitioned",
+                        "--workers=3",
+                        "--trace=trace.csv",
+                        "--arg=broadcast_limit_bytes=0");
+
+        checkDigests(directory.resolve("partitioned"));
+        assertThat(report.get("revocation_count").getAsInt()).isPositive();
+        assertThat(report.getAsJsonArray("stages"))
+                .noneMatch(stage -> stage.getAsJsonObject().get("unused").getAsBoolean());
+    }
+
     private JsonObject runDemo(Object... options) throws Exception {
         Stream<Object> arguments =
                 Stream.of(

@@ -49,7 +49,12 @@ class WebPageIT {
             browser.awaitText("h1", "completed");
             browser.awaitText("#log", "lost worker");
             JobReport report = cluster.awaitCorrectOutput(jobId);
-            assertThat(browser.getTexts("#graph .stage")).hasSize(report.getStagesCount());
+            assertThat(browser.getTexts("#graph .stage"))
+                    .hasSize(
+                            (int)
+                                    report.getStagesList().stream()
+                                            .filter(stage -> !stage.getUnused())
+                                            .count());
             assertThat(browser.getTexts(".figure"))
                     .anyMatch(text -> text.startsWith("Revocations" + report.getRevocationCount()));
             assertThat(browser.getTexts("#timeline canvas")).hasSize(3);

@@ -32,7 +32,7 @@ final class StatusCommand extends JobCommand {
                 JobFormats.formatHeadline(report)
                         + "\n"
                         + JobFormats.formatForecast(report)
-                        + JobFormats.formatProgress(report.getStagesList())
+                        + JobFormats.formatProgress(JobFormats.listUsedStages(report))
                         + JobFormats.formatFailure(report));
         return ExitCode.SUCCESS;
     }

@@ -28,7 +28,7 @@ public final class JobFormats {
                         report.getJobId(),
                         formatState(report),
                         report.getStagesList().stream().filter(JobFormats::isComplete).count(),
-                        report.getStagesCount(),
+                        listUsedStages(report).size(),
                         formatSeconds(report.getWallSeconds()),
                         report.getRevocationCount(),
                         report.getSavedCheckpointCount());
@@ -136,7 +136,7 @@ public final class JobFormats {
                 "LARGEST PARTITION",
                 "REBUILT",
                 "CHECKPOINT");
-        for (StageReport stage : report.getStagesList()) {
+        for (StageReport stage : listUsedStages(report)) {
             table.addRow(
                     formatStageName(stage),
                     stage.getTaskCount(),
@@ -196,6 +196,10 @@ public final class JobFormats {
             text.append(table.formatTable().indent(2));
         }
         return text.toString();
+    }
+
+    public static List<StageReport> listUsedStages(JobReport report) {
+        return report.getStagesList().stream().filter(stage -> !stage.getUnused()).toList();
     }
 
     static boolean isComplete(StageReport stage) {

@@ -1,7 +1,9 @@
 package io.spotline.coordinator.submission;
 
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
@@ -23,8 +25,14 @@ final class GraphValidator {
     }
 
     static void validateGraph(StageGraph graph) throws RequestRefusedException {
+        long conditionalCount =
+                graph.getStagesList().stream().filter(ConditionalStages::isConditional).count();
         SizeLimits.checkLimit(
-                "the stage count", graph.getStagesCount(), SizeLimits.MAX_STAGE_COUNT);
+                "the stage count",
+                graph.getStagesCount() - conditionalCount,
+                SizeLimits.MAX_STAGE_COUNT);
+        SizeLimits.checkLimit(
+                "the conditional stage count", conditionalCount, SizeLimits.MAX_STAGE_COUNT);
         if (graph.getStagesCount() == 0) {
             throw ErrorCode.INVALID_GRAPH.createException("the graph has no stage");
         }
@@ -38,6 +46,11 @@ final class GraphValidator {
                 throw ErrorCode.INVALID_GRAPH.createException(
                         "stage %d (%s): %s".formatted(stageIndex, stage.getName(), e.getMessage()));
             }
+        }
+        try {
+            ConditionalStages.shareSourceTasks(graph);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_GRAPH.createException(String.valueOf(e.getMessage()));
         }
     }
 
@@ -54,9 +67,19 @@ final class GraphValidator {
                     inputOutputKind != OutputKind.OUTPUT_KIND_SINK,
                     "input stage " + inputIndex + " is a sink");
             checkRule(
-                    input.getKind() != InputKind.INPUT_KIND_SHUFFLE
+                    (input.getKind() != InputKind.INPUT_KIND_SHUFFLE
+                                    && input.getKind() != InputKind.INPUT_KIND_ADDRESSED)
                             || inputOutputKind == OutputKind.OUTPUT_KIND_SHUFFLED,
                     "the output of shuffle input stage " + inputIndex + " is not shuffled");
+            Stage producer = graph.getStages(inputIndex);
+            checkRule(
+                    !ConditionalStages.isConditional(producer)
+                            || input.getKind() == InputKind.INPUT_KIND_ADDRESSED
+                            || (input.getKind() == InputKind.INPUT_KIND_SHUFFLE
+                                    && stage.getInputsList()
+                                            .getLast()
+                                            .equals(producer.getInputsList().getLast())),
+                    "it needs input stage " + inputIndex + ", which can be skipped");
             kinds.add(input.getKind());
             consumedStages.set(inputIndex);
         }
@@ -69,6 +92,14 @@ final class GraphValidator {
                         || (stage.getInputsCount() > 0
                                 && stage.getInputs(0).getKind() == InputKind.INPUT_KIND_SHUFFLE),
                 "it has divisible_ranges, but input 0 is not a shuffle");
+        checkRule(
+                stage.getLookupStep() == LookupStep.LOOKUP_STEP_NONE
+                        || ConditionalStages.isConditional(stage),
+                "it has a lookup_step, but is not conditional");
+        checkRule(
+                !ConditionalStages.isConditional(stage)
+                        || stage.getOutputKind() == OutputKind.OUTPUT_KIND_SHUFFLED,
+                "it is conditional, but its output is not shuffled");
         checkRule(stage.getSource().getRangeCount() >= 0, "range_count is negative");
         checkRule(
                 stage.getFixedTaskCount() >= 0

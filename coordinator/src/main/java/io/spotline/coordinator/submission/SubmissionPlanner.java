@@ -3,6 +3,7 @@ package io.spotline.coordinator.submission;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.plan.PinnedInputs;
 import io.spotline.execution.source.SplitPlanner;
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
@@ -143,7 +144,8 @@ public final class SubmissionPlanner {
         long fileCount = 0;
         long planBytes = submission.getSerializedSize();
         for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
-            if (!graph.getStages(stageIndex).hasSource()) {
+            if (!graph.getStages(stageIndex).hasSource()
+                    || ConditionalStages.isConditional(graph.getStages(stageIndex))) {
                 continue;
             }
             Source source = graph.getStages(stageIndex).getSource();

@@ -39,12 +39,12 @@ function describeStage(stage) {
   return `Stage ${stage.stage_index} (${stage.name}): ${progress}; ${formatProtection(stage)}. ${operators}`;
 }
 
-/** Returns the column and row of each stage. `stages` is in topological order. */
+/** Returns the column and row by stage index, as a sparse array. `stages` is in topological order. */
 function computeGraphLayout(stages) {
   const positions = [];
   for (const stage of stages) {
     const column = Math.max(0, ...stage.inputs.map((input) => positions[input.stage_index].column + 1));
-    positions.push({ column, row: 0 });
+    positions[stage.stage_index] = { column, row: 0 };
   }
   // Each stage takes the free row nearest to its first input, which keeps chains straight.
   const occupiedCells = new Set();
@@ -62,7 +62,7 @@ function computeGraphLayout(stages) {
     }
     occupiedCells.add(`${position.column},${position.row}`);
   }
-  const minRow = Math.min(...positions.map((position) => position.row));
+  const minRow = Math.min(...Object.values(positions).map((position) => position.row));
   return positions.map(({ column, row }) => ({ column, row: row - minRow }));
 }
 
@@ -115,7 +115,7 @@ function createStageGraph() {
   function drawGraph() {
     if (stages.length === 0) return;
     const layout = computeGraphLayout(stages);
-    const columnCount = 1 + Math.max(...layout.map(({ column }) => column));
+    const columnCount = 1 + Math.max(...Object.values(layout).map(({ column }) => column));
     const columnWidth = Math.min(
       MAX_COLUMN_WIDTH,
       Math.max(MIN_COLUMN_WIDTH, Math.floor(container.clientWidth / columnCount)),
@@ -135,13 +135,14 @@ function createStageGraph() {
         }),
       ),
     );
-    const nodes = stages.map((stage, index) =>
-      createStageNode(stage, points[index], nodeWidth, index === selectedIndex),
+    const nodes = stages.map((stage) =>
+      createStageNode(stage, points[stage.stage_index], nodeWidth, stage.stage_index === selectedIndex),
     );
     svg.setAttribute("width", columnCount * columnWidth);
-    svg.setAttribute("height", Math.max(...points.map(({ y }) => y)) + ROW_HEIGHT);
+    svg.setAttribute("height", Math.max(...Object.values(points).map(({ y }) => y)) + ROW_HEIGHT);
     setChildren(svg, [...edges, ...nodes]);
-    details.textContent = selectedIndex < 0 ? "Select a stage for details." : describeStage(stages[selectedIndex]);
+    const selectedStage = stages.find((stage) => stage.stage_index === selectedIndex);
+    details.textContent = selectedStage ? describeStage(selectedStage) : "Select a stage for details.";
   }
 
   function selectStage(event) {
@@ -158,7 +159,7 @@ function createStageGraph() {
   new ResizeObserver(() => requestAnimationFrame(drawGraph)).observe(container);
   const legend = createLegend(
     [...PROTECTION_LEVELS, ["rebuilt", "dot: tasks were rebuilt"]],
-    "Fill: finished tasks. Dashed: broadcast or summary.",
+    "Fill: finished tasks. Dashed: table or summary.",
   );
   return {
     element: createSection("Stages and protection", container, legend, details),

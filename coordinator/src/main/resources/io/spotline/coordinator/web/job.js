@@ -63,6 +63,10 @@ function formatBillRatio(forecast, job) {
   return `${forecast.bill_ratio.toFixed(2)} of on-demand${limit}`;
 }
 
+function listUsedStages(job) {
+  return job.stages.filter((stage) => !stage.unused);
+}
+
 function createJobFigures(job) {
   const completedCount = job.stages.filter(
     (stage) => stage.task_count > 0 && stage.finished_task_count >= stage.task_count,
@@ -74,7 +78,7 @@ function createJobFigures(job) {
     createFigure(
       "Wall time",
       formatDuration(job.wall_seconds),
-      `${completedCount} of ${job.stages.length} stages${deadline}`,
+      `${completedCount} of ${listUsedStages(job).length} stages${deadline}`,
     ),
     createFigure(
       "Bill, price-weighted",
@@ -199,10 +203,10 @@ function createJobView() {
       ]);
       setChildren(figures, createJobFigures(job));
       setChildren(slotTime, createSlotTimeBar(job));
-      graph.setStages(job.stages);
+      graph.setStages(listUsedStages(job));
       timeline.setSamples(job.timeline);
       decisions.setItems(job.decisions);
-      stages.setItems(job.stages);
+      stages.setItems(listUsedStages(job));
     },
     destroyView: timeline.destroyCharts,
   };

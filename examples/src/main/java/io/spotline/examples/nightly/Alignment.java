@@ -8,6 +8,7 @@ import io.spotline.examples.nightly.Inputs.Tile;
 import io.spotline.examples.nightly.Pairing.ReadPair;
 import io.spotline.examples.nightly.Seeding.Hit;
 import java.util.Arrays;
+import java.util.List;
 
 /** Stages 11 to 15: aligns each read. One partitioning by pair serves all of them. */
 final class Alignment {
@@ -49,7 +50,8 @@ final class Alignment {
                         CandidatePair.class,
                         (_, reads, pairHits, output) -> chooseCandidates(reads, pairHits, output))
                 .named("11-13 candidate_reads")
-                .flatMapWithLookup(tiles, PlacedPair.class, Alignment::placePair)
+                .flatMapWithLookup(
+                        tiles, Alignment::emitTileIndexes, PlacedPair.class, Alignment::placePair)
                 .named("14-15 placements");
     }
 
@@ -98,6 +100,16 @@ final class Alignment {
             }
         }
         return new Candidates(first, second);
+    }
+
+    private static void emitTileIndexes(CandidatePair pair, Emitter<Long> output) {
+        for (Candidates mate : List.of(pair.firstMate(), pair.secondMate())) {
+            for (long candidate : new long[] {mate.first(), mate.second()}) {
+                if (candidate != NO_CANDIDATE) {
+                    output.emit(Identifiers.getTileIndex(candidate >> 1));
+                }
+            }
+        }
     }
 
     private static void placePair(

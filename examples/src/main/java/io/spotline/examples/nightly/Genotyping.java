@@ -9,6 +9,7 @@ import io.spotline.examples.nightly.Alignment.Placement;
 import io.spotline.examples.nightly.Fragments.UniqueFragment;
 import io.spotline.examples.nightly.SiteTable.TileSites;
 import java.util.Arrays;
+import java.util.List;
 
 /** Stages 30 and 31: counts the bases that each sample has at each site. */
 final class Genotyping {
@@ -57,7 +58,11 @@ final class Genotyping {
     static Dataset<ObservedFragment> observeSites(
             Dataset<UniqueFragment> fragments, KeyedDataset<Long, TileSites> sites) {
         return fragments
-                .flatMapWithLookup(sites, ObservedFragment.class, Genotyping::observeFragment)
+                .flatMapWithLookup(
+                        sites,
+                        Genotyping::emitSiteKeys,
+                        ObservedFragment.class,
+                        Genotyping::observeFragment)
                 .named("30 observations");
     }
 
@@ -75,6 +80,13 @@ final class Genotyping {
                         Genotyping::callGenotype)
                 .filter(genotype -> genotype.depth() >= 6 && genotype.getGenotype() > 0)
                 .named("31 genotypes");
+    }
+
+    private static void emitSiteKeys(UniqueFragment fragment, Emitter<Long> output) {
+        for (Placement read :
+                List.of(fragment.reads().firstMate(), fragment.reads().secondMate())) {
+            SiteTable.emitKeys(read.start(), read.getEnd(), output);
+        }
     }
 
     private static void observeFragment(

@@ -4,6 +4,7 @@ import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
+import io.spotline.examples.Arguments;
 import io.spotline.examples.nightly.Alignment.PlacedPair;
 import io.spotline.examples.nightly.Contamination.ForeignKmer;
 import io.spotline.examples.nightly.Fragments.SampleTotals;
@@ -23,11 +24,17 @@ import io.spotline.examples.nightly.SiteDiscovery.Mismatch;
  * The 45 stages of docs/nightly-pipeline.md. The argument {@code input} is the directory or URI
  * that {@link GenerateReads} wrote or, with {@code layout=parts}, the output of {@link
  * GenerateReadsJob}. The outputs are {@code fragments}, {@code coverage}, {@code variants} and
- * {@code metrics}.
+ * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit.
  */
 public final class NightlyPipeline implements Job {
     @Override
     public void define(Pipeline pipeline) {
+        String broadcastLimit = pipeline.getArgument("broadcast_limit_bytes", "");
+        if (!broadcastLimit.isEmpty()) {
+            pipeline.setBroadcastLimit(
+                    Arguments.parseLong("broadcast_limit_bytes", broadcastLimit));
+        }
+
         // 1 to 5.
         Inputs inputs = Inputs.readInputs(pipeline);
         KeyedDataset<Long, Tile> tiles = inputs.tiles().keyByLong(Tile::getIndex);

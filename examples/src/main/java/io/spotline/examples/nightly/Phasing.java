@@ -74,7 +74,11 @@ final class Phasing {
                                         genotype.sample(),
                                         genotype.alt().getCode()));
         return fragments
-                .flatMapWithLookup(hetAlts, HetFragment.class, Phasing::selectAlleles)
+                .flatMapWithLookup(
+                        hetAlts,
+                        Phasing::emitObservationKeys,
+                        HetFragment.class,
+                        Phasing::selectAlleles)
                 .named("32 het_observations");
     }
 
@@ -100,6 +104,7 @@ final class Phasing {
         fragments
                 .flatMapWithLookup(
                         SiteTable.buildTable("phased_sites", phases, Link::createSite),
+                        Phasing::emitAlleleKeys,
                         TaggedFragment.class,
                         Phasing::tagFragment)
                 .named("36-37 tagged_fragments")
@@ -107,6 +112,18 @@ final class Phasing {
                 .named("38 fragments")
                 .map(FragmentRow.class, Phasing::createRow)
                 .writeTsv("fragments");
+    }
+
+    private static void emitObservationKeys(ObservedFragment fragment, Emitter<Long> output) {
+        for (long observation : fragment.observations()) {
+            SiteTable.emitKey(observation >> 4, output);
+        }
+    }
+
+    private static void emitAlleleKeys(HetFragment fragment, Emitter<Long> output) {
+        for (long allele : fragment.alleles()) {
+            SiteTable.emitKey(allele >> 1, output);
+        }
     }
 
     private static void selectAlleles(

@@ -51,6 +51,7 @@ final class SiteDiscovery {
         return fragments
                 .flatMapWithLookup(
                         tiles,
+                        SiteDiscovery::emitReferenceTileIndexes,
                         Mismatch.class,
                         (fragment, table, output) -> {
                             PlacedPair reads = fragment.reads();
@@ -72,7 +73,11 @@ final class SiteDiscovery {
                                         SiteTable.ALL_SAMPLES,
                                         site.alt().getCode()));
         return mismatches
-                .flatMapWithLookup(knownAlts, Mismatch.class, SiteDiscovery::emitIfNovel)
+                .flatMapWithLookup(
+                        knownAlts,
+                        (mismatch, keys) -> SiteTable.emitKey(mismatch.allele() >> 4, keys),
+                        Mismatch.class,
+                        SiteDiscovery::emitIfNovel)
                 .named("25 novel_mismatches")
                 .keyByLong(Mismatch::cycleKey)
                 .countByKey(CycleCount.class, CycleCount::new)
@@ -107,6 +112,11 @@ final class SiteDiscovery {
                 "29 sites",
                 alleles,
                 row -> new Site(row.allele() >> 4, SiteTable.ALL_SAMPLES, row.allele() >> 2 & 3));
+    }
+
+    private static void emitReferenceTileIndexes(UniqueFragment fragment, Emitter<Long> output) {
+        output.emit(Identifiers.getTileIndex(fragment.reads().firstMate().start()));
+        output.emit(Identifiers.getTileIndex(fragment.reads().secondMate().start()));
     }
 
     private static void emitMismatches(

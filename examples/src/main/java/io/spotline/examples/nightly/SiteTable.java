@@ -11,8 +11,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
- * A map from (locus, sample) to a value, for broadcasting. It has one row per tile and takes 8
- * bytes per site, so millions of sites fit in every worker's heap.
+ * A map from (locus, sample) to a value, for lookups. It has one row per tile and takes 8 bytes per
+ * site, so millions of sites fit in every worker's heap.
  */
 final class SiteTable {
     static final long ABSENT = -1;
@@ -43,6 +43,20 @@ final class SiteTable {
                 .groupByKey(TileSites.class, SiteTable::emitTile)
                 .named(name)
                 .keyByLong(TileSites::tileIndex);
+    }
+
+    /** Emits the key that {@link #findValue} looks up. */
+    static void emitKey(long locus, Emitter<Long> output) {
+        output.emit(Identifiers.getTileIndex(locus));
+    }
+
+    /** Emits the keys that {@link #visitSites} looks up. */
+    static void emitKeys(long start, long end, Emitter<Long> output) {
+        for (long tileIndex = Identifiers.getTileIndex(start);
+                tileIndex <= Identifiers.getTileIndex(end - 1);
+                tileIndex++) {
+            output.emit(tileIndex);
+        }
     }
 
     /** Returns the value of a site, or {@link #ABSENT}. */

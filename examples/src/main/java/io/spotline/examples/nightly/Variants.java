@@ -98,7 +98,11 @@ final class Variants {
                         NamedVariant.class,
                         (variant, site) ->
                                 new NamedVariant(variant, site == null ? null : site.name()))
-                .flatMapWithLookup(geneBins, VariantRow.class, Variants::emitRows)
+                .flatMapWithLookup(
+                        geneBins,
+                        (row, keys) -> keys.emit(row.variant().locus() >> BIN_BITS),
+                        VariantRow.class,
+                        Variants::emitRows)
                 .named("42 annotated_variants")
                 .sortBy(
                         VariantOrder.class,

@@ -8,9 +8,12 @@ import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.execution.local.LocalRunner;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NightlyPipelineTest {
     private static final Map<String, Digest> TINY_DIGESTS =
@@ -32,6 +35,29 @@ class NightlyPipelineTest {
         LocalRunner.runJob(new GenerateReadsJob(), Map.of("pairs", pairCount), input);
 
         assertThat(runPipeline("parts")).isEqualTo(TINY_DIGESTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2000})
+    void producesTheExpectedDigestsWithPartitionedTables(long limitBytes) throws Exception {
+        GenerateReads.writeInputs(input, Scale.TINY.getPairCount(), 1, true);
+
+        List<LocalRunner.StageResult> stages =
+                LocalRunner.runJob(
+                        new NightlyPipeline(),
+                        Map.of(
+                                "input",
+                                input.toString(),
+                                "broadcast_limit_bytes",
+                                Long.toString(limitBytes)),
+                        output);
+
+        assertThat(stages)
+                .anyMatch(
+                        stage ->
+                                stage.name().equals("14-15 placements (responses)")
+                                        && !stage.partitions().isEmpty());
+        assertThat(NightlyDigests.computeDigests(output)).isEqualTo(TINY_DIGESTS);
     }
 
     @Test

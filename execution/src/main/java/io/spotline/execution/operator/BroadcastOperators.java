@@ -2,13 +2,17 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.Lookup;
 import io.spotline.api.LookupFunction;
+import io.spotline.execution.shuffle.EntryBuilder;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The operators whose side input is a broadcast table. */
+/** The operators whose side input is a table. Their output for a record depends only on it. */
 public final class BroadcastOperators {
+    /** Checking every key of an attempt's first records lets small tests find an undeclared key. */
+    private static final int CHECKED_RECORD_COUNT = 256;
+
     private BroadcastOperators() {}
 
     public static <T, K, V, R> OperatorFactory<T, R> createLookup(
@@ -28,6 +32,55 @@ public final class BroadcastOperators {
                 }
             };
         };
+    }
+
+    /**
+     * A partitioned table has all rows of a key or none, so only an empty result needs the check
+     * that its key is declared.
+     */
+    public static <T, K, V, R> OperatorFactory<T, R> createDeclaredLookup(
+            PartitionedLookup<T, K, V> lookup, LookupFunction<T, K, V, R> function) {
+        return (context, output) ->
+                new Operator<>() {
+                    private final BroadcastTable<V> table =
+                            BroadcastTable.getTable(context, lookup.tableKey());
+                    private final boolean isPartitioned = context.hasPartitionedTable();
+                    private final DeclaredKeys<T, K, V> declaredKeys = new DeclaredKeys<>(lookup);
+                    private final Lookup<K, V> checkedTable =
+                            new TableLookup<>(
+                                    this::findValues, new KeyEncoder<>(lookup.tableKey()));
+                    private final Lookup<K, V> uncheckedTable =
+                            new TableLookup<>(table, new KeyEncoder<>(lookup.tableKey()));
+                    private long recordCount;
+
+                    @Override
+                    public void emit(T record) {
+                        try {
+                            if (++recordCount <= CHECKED_RECORD_COUNT || isPartitioned) {
+                                declaredKeys.setRecord(record);
+                                function.apply(record, checkedTable, output);
+                            } else {
+                                function.apply(record, uncheckedTable, output);
+                            }
+                        } catch (Throwable cause) {
+                            throw context.recordFailure(record, cause);
+                        }
+                    }
+
+                    private List<V> findValues(EntryBuilder key) {
+                        List<V> values = table.findValues(key);
+                        if ((values.isEmpty() || recordCount <= CHECKED_RECORD_COUNT)
+                                && !declaredKeys.containsKey(key)) {
+                            // Recorded first, so that the task fails even if the function catches
+                            // it.
+                            throw context.recordFailure(
+                                    declaredKeys.getRecord(),
+                                    new IllegalArgumentException(
+                                            "The function looked up a key that emitKeys does not emit for the record"));
+                        }
+                        return values;
+                    }
+                };
     }
 
     public static <K, T, U, R> OperatorFactory<T, R> createJoin(

@@ -7,11 +7,14 @@ import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.shuffle.KeyTable;
+import io.spotline.execution.task.TaskContext;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** The values of a broadcast dataset by key. Immutable, and shared by a worker's tasks. */
+/** The values of a table by key. Immutable, so a worker's tasks can share a broadcast one. */
 interface BroadcastTable<V> {
     /** The approximate heap cost of a decoded record and its index, beyond twice its encoding. */
     int RECORD_OVERHEAD_BYTES = 96;
@@ -20,14 +23,32 @@ interface BroadcastTable<V> {
     List<V> findValues(EntryBuilder key);
 
     /**
-     * Returns the table of the step's side input: on the heap if it fits half the memory budget.
+     * Returns the table of the step's side input. A broadcast is on the heap if it fits half the
+     * memory budget, and the rows of one task if they fit an eighth.
      */
     static <K, V> BroadcastTable<V> getTable(OperatorContext context, KeyDefinition<K, V> key) {
-        return context.getSharedTable(key, () -> buildTable(context, key));
+        TaskContext task = context.task();
+        long budgetBytes = task.getEnvironment().getMemoryBudgetBytes();
+        if (!context.hasPartitionedTable()) {
+            return context.getSharedTable(
+                    key, () -> buildTable(context, key, budgetBytes / 2, Arena::ofAuto));
+        }
+        return buildTable(
+                new OperatorContext(task, context.name(), context.sideInputIndex() + 1, null),
+                key,
+                budgetBytes / 8,
+                () -> {
+                    Arena arena = Arena.ofShared();
+                    task.registerResource(arena::close);
+                    return arena;
+                });
     }
 
     private static <K, V> BroadcastTable<V> buildTable(
-            OperatorContext context, KeyDefinition<K, V> key) {
+            OperatorContext context,
+            KeyDefinition<K, V> key,
+            long maxHeapBytes,
+            Supplier<Arena> createArena) {
         Codec<V> codec = Codecs.getCodec(key.recordType());
         KeyEncoder<K, V> keyEncoder = new KeyEncoder<>(key);
         EntrySorter sorter = new EntrySorter(context.task(), key.getLayout());
@@ -45,11 +66,12 @@ interface BroadcastTable<V> {
                     }
                 });
         sorter.sortEntries();
-        if (heapBytes[0] <= context.task().getEnvironment().getMemoryBudgetBytes() / 2) {
+        if (heapBytes[0] <= maxHeapBytes) {
             return buildHeapTable(sorter, keyEncoder.getEntry(), codec);
         }
         try {
-            return new MappedTable<>(context.task(), key.getLayout(), sorter, codec);
+            return new MappedTable<>(
+                    context.task(), key.getLayout(), sorter, codec, createArena.get());
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }

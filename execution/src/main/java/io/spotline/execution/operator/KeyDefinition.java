@@ -39,7 +39,7 @@ public record KeyDefinition<K, T>(
                 recordType, Long.class, getKey::applyAsLong, getKey, isHashed, null);
     }
 
-    public KeyDefinition<K, T> withValueOrder(ValueOrder<?, T> order) {
+    public KeyDefinition<K, T> withValueOrder(@Nullable ValueOrder<?, T> order) {
         return new KeyDefinition<>(recordType, keyType, getKey, getLongKey, isHashed, order);
     }
 

@@ -25,9 +25,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A broadcast table that is too large for the heap: sorted entries in one mapped file, and the
- * prefix and end offset of each in another. The files are deleted at once and live until the table
- * is garbage collected.
+ * A table that is too large for the heap: sorted entries in one mapped file, and the prefix and end
+ * offset of each in another. The files are deleted at once and live as long as the arena.
  */
 final class MappedTable<V> implements BroadcastTable<V> {
     private static final ValueLayout.OfLong INDEX_WORD =
@@ -39,7 +38,8 @@ final class MappedTable<V> implements BroadcastTable<V> {
     private final MemorySegment index;
     private final long entryCount;
 
-    MappedTable(TaskContext task, EntryLayout layout, EntrySorter sorter, Codec<V> codec)
+    MappedTable(
+            TaskContext task, EntryLayout layout, EntrySorter sorter, Codec<V> codec, Arena arena)
             throws IOException {
         Path entryFile = task.createScratchFile();
         Path indexFile = task.createScratchFile();
@@ -61,8 +61,8 @@ final class MappedTable<V> implements BroadcastTable<V> {
         }
         this.layout = layout;
         this.codec = codec;
-        this.entries = PartitionFile.mapFile(entryFile, Arena.ofAuto());
-        this.index = PartitionFile.mapFile(indexFile, Arena.ofAuto());
+        this.entries = PartitionFile.mapFile(entryFile, arena);
+        this.index = PartitionFile.mapFile(indexFile, arena);
         this.entryCount = index.byteSize() / (2 * Long.BYTES);
         Files.delete(entryFile);
         Files.delete(indexFile);

@@ -3,6 +3,7 @@ package io.spotline.execution.operator;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.message.InputKind;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,14 @@ public record OperatorContext(
     /** See {@link TaskContext#recordOperatorFailure}. */
     public TaskAbortException recordFailure(@Nullable Object record, Throwable cause) {
         return task.recordOperatorFailure(name, record, cause);
+    }
+
+    /** Returns whether the task reads its own rows from the next input instead of the broadcast. */
+    boolean hasPartitionedTable() {
+        int inputIndex = sideInputIndex + 1;
+        return inputIndex < task.getStage().getInputsCount()
+                && task.getStage().getInputs(inputIndex).getKind() == InputKind.INPUT_KIND_ADDRESSED
+                && task.getTask().getInputs(inputIndex).getEndPartition() > 0;
     }
 
     /** Returns what {@code definition} derives from the side input, built once per worker. */

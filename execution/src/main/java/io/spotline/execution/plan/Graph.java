@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 /** The nodes of a job in the order of their definition, which is a topological order. */
 final class Graph {
     private static final int MAX_NODE_COUNT = 1_000_000;
+    private static final long DEFAULT_BROADCAST_LIMIT_BYTES = 256 << 20;
     private static final Pattern OUTPUT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Set<Class<?>> API_IMPLEMENTATIONS =
             Set.of(
@@ -36,6 +37,7 @@ final class Graph {
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
     private final Set<String> outputNames = new HashSet<>();
+    private long broadcastLimitBytes = DEFAULT_BROADCAST_LIMIT_BYTES;
     private boolean isClosed;
 
     /**
@@ -88,6 +90,18 @@ final class Graph {
             throw new IllegalArgumentException(
                     "outputName=\"%s\" is used by another output".formatted(outputName));
         }
+    }
+
+    void setBroadcastLimit(long limitBytes) {
+        checkOpen();
+        if (limitBytes < 0) {
+            throw new IllegalArgumentException("limitBytes=" + limitBytes + " is negative");
+        }
+        broadcastLimitBytes = limitBytes;
+    }
+
+    long getBroadcastLimitBytes() {
+        return broadcastLimitBytes;
     }
 
     void checkOpen() {

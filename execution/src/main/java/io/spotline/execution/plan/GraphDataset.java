@@ -14,6 +14,7 @@ import io.spotline.execution.operator.KeyDefinition;
 import io.spotline.execution.operator.NarrowOperators;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
+import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.SinkOutput;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.pipe.OutputLinesFormat;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A dataset as a node of a {@link Graph}. */
 final class GraphDataset<T> implements Dataset<T> {
@@ -117,8 +119,26 @@ final class GraphDataset<T> implements Dataset<T> {
                         "flatMapWithLookup",
                         keyedTable,
                         resultType,
-                        BroadcastOperators.createLookup(keyedTable.key, function))
+                        BroadcastOperators.createLookup(keyedTable.key, function),
+                        null)
                 .addFunctions(function);
+    }
+
+    @Override
+    public <K, V, R> Dataset<R> flatMapWithLookup(
+            KeyedDataset<K, V> table,
+            FlatMapFunction<T, K> emitKeys,
+            Class<R> resultType,
+            LookupFunction<T, K, V, R> function) {
+        GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
+        PartitionedLookup<T, K, V> lookup = new PartitionedLookup<>(keyedTable.key, emitKeys);
+        return addBroadcast(
+                        "flatMapWithLookup (declared keys)",
+                        keyedTable,
+                        resultType,
+                        BroadcastOperators.createDeclaredLookup(lookup, function),
+                        lookup)
+                .addFunctions(emitKeys, function);
     }
 
     @Override
@@ -258,10 +278,11 @@ final class GraphDataset<T> implements Dataset<T> {
             String kind,
             GraphKeyedDataset<?, ?> table,
             Class<R> resultType,
-            OperatorFactory<T, R> factory) {
+            OperatorFactory<T, R> factory,
+            @Nullable PartitionedLookup<T, ?, ?> lookup) {
         return graph.addDataset(
                         kind,
-                        new Operation.Narrow(factory, Operation.State.NONE),
+                        new Operation.Narrow(factory, Operation.State.NONE, lookup),
                         resultType,
                         List.of(node, table.dataset.node),
                         table.shuffle.nodeIndex)

@@ -10,6 +10,7 @@ import io.spotline.execution.operator.BroadcastOperators;
 import io.spotline.execution.operator.JoinDefinition;
 import io.spotline.execution.operator.KeyDefinition;
 import io.spotline.execution.operator.KeyedReaders;
+import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import java.util.Comparator;
@@ -181,7 +182,10 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                             kind,
                             right,
                             resultType,
-                            BroadcastOperators.createJoin(key, right.key, join))
+                            BroadcastOperators.createJoin(key, right.key, join),
+                            new PartitionedLookup<T, K, U>(
+                                    right.key,
+                                    (record, keys) -> keys.emit(key.getKey().apply(record))))
                     .addFunctions(shuffle.functions.toArray());
         }
         StageReader<R> reader = KeyedReaders.createJoinReader(key, right.key, join);

@@ -44,6 +44,11 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
+    public void setBroadcastLimit(long limitBytes) {
+        graph.setBroadcastLimit(limitBytes);
+    }
+
+    @Override
     public Dataset<String> readText(String glob) {
         return read(glob, new TextFormat());
     }

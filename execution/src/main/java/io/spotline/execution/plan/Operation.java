@@ -4,9 +4,11 @@ import io.spotline.execution.operator.Aggregation;
 import io.spotline.execution.operator.KeyDefinition;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
+import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.protocol.message.Source;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a node does, as far as the planner must know. Parents are datasets unless stated. */
 sealed interface Operation {
@@ -19,8 +21,18 @@ sealed interface Operation {
         PER_PARTITION
     }
 
-    /** A second parent is the dataset that the operator loads as a broadcast table. */
-    record Narrow(OperatorFactory<?, ?> factory, State state) implements Operation {}
+    /**
+     * A second parent is the dataset that the operator loads as a table.
+     *
+     * @param lookup null unless that table can be partitioned instead of broadcast
+     */
+    record Narrow(
+            OperatorFactory<?, ?> factory, State state, @Nullable PartitionedLookup<?, ?, ?> lookup)
+            implements Operation {
+        Narrow(OperatorFactory<?, ?> factory, State state) {
+            this(factory, state, null);
+        }
+    }
 
     /** A narrow operator that needs its parent's record counts, under the given summary id. */
     record Index(IntFunction<OperatorFactory<?, ?>> createFactory) implements Operation {}

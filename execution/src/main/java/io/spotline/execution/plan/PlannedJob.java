@@ -10,6 +10,7 @@ import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -58,7 +60,8 @@ public final class PlannedJob implements LoadedJob {
             Graph graph = new Graph();
             PinnedInputs pinnedInputs = context.createPinnedInputs();
             job.define(new GraphPipeline(graph, context.arguments(), pinnedInputs));
-            List<PlannedStage> stages = Planner.planStages(graph.closeGraph());
+            List<PlannedStage> stages =
+                    Planner.planStages(graph.closeGraph(), findBroadcastLimit(graph, context));
             StageGraph.Builder stageGraph =
                     StageGraph.newBuilder()
                             .addAllStages(stages.stream().map(PlannedStage::stage).toList())
@@ -85,6 +88,15 @@ public final class PlannedJob implements LoadedJob {
         } finally {
             replaceContextClassLoader(previousLoader);
         }
+    }
+
+    /** A worker must derive the submitted stages, and those of release 0.1.0 are unconditional. */
+    private static OptionalLong findBroadcastLimit(Graph graph, DefinitionContext context) {
+        return context instanceof DefinitionContext.Worker(JobStart start)
+                        && start.getGraph().getStagesList().stream()
+                                .noneMatch(ConditionalStages::isConditional)
+                ? OptionalLong.empty()
+                : OptionalLong.of(graph.getBroadcastLimitBytes());
     }
 
     private static void checkFingerprint(JobDefinition definition, String fingerprint) {

@@ -19,6 +19,7 @@ import io.spotline.execution.operator.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the nodes that lead to an output into stages, in time linear in the graph's size. */
@@ -39,11 +40,18 @@ final class Planner {
     private final List<NodePlan> plans = new ArrayList<>();
     private final List<PlannedStage> stages = new ArrayList<>();
 
-    private Planner() {}
+    private final @Nullable LookupPlanner lookups;
 
-    /** Returns the stages in topological order. */
-    static List<PlannedStage> planStages(List<Node> nodes) {
-        Planner planner = new Planner();
+    private Planner(OptionalLong broadcastLimitBytes) {
+        lookups =
+                broadcastLimitBytes.isEmpty()
+                        ? null
+                        : new LookupPlanner(stages, broadcastLimitBytes.getAsLong());
+    }
+
+    /** Returns the stages in topological order. Without a limit, every table is broadcast. */
+    static List<PlannedStage> planStages(List<Node> nodes, OptionalLong broadcastLimitBytes) {
+        Planner planner = new Planner(broadcastLimitBytes);
         nodes.forEach(_ -> planner.plans.add(new NodePlan()));
         for (Node node : nodes.reversed()) {
             if (planner.leadsToOutput(node)) {
@@ -104,11 +112,14 @@ final class Planner {
 
     private StageBuilder planNarrow(Node node, Operation.Narrow narrow) {
         StageBuilder stage = continueStage(node.parents.getFirst());
-        int sideInputIndex =
-                node.parents.size() == 1
-                        ? NO_SIDE_INPUT
-                        : stage.addInput(
-                                materializeNode(node.parents.getLast()), INPUT_KIND_BROADCAST);
+        int sideInputIndex = NO_SIDE_INPUT;
+        if (node.parents.size() > 1) {
+            int tableIndex = materializeNode(node.parents.getLast());
+            sideInputIndex =
+                    lookups == null || narrow.lookup() == null
+                            ? stage.addInput(tableIndex, INPUT_KIND_BROADCAST)
+                            : lookups.addTableInputs(stage, node, narrow.lookup(), tableIndex);
+        }
         stage.addOperator(node, narrow.factory(), sideInputIndex);
         return stage;
     }

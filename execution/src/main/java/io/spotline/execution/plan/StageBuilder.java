@@ -33,6 +33,22 @@ final class StageBuilder {
         addName(node);
     }
 
+    private StageBuilder(StageBuilder original) {
+        stage.mergeFrom(original.stage.build());
+        reader = original.reader;
+        operators.addAll(original.operators);
+        operatorNodes.addAll(original.operatorNodes);
+        readerType = original.readerType;
+        keyLayouts = original.keyLayouts;
+        lastName = original.lastName;
+        lastUserName = original.lastUserName;
+    }
+
+    /** Returns a stage with the same tasks and the same records so far. */
+    StageBuilder copyBuilder() {
+        return new StageBuilder(this);
+    }
+
     /** Declares that the reader treats each key of its hashed inputs by itself. */
     void setKeyLayouts(List<EntryLayout> keyLayouts) {
         this.keyLayouts = keyLayouts;

@@ -55,7 +55,10 @@ class PlannerTest {
                         "[SHUFFLE 1] SINK",
                         "[SHUFFLE 1] PARTITIONED",
                         "[NARROW 3, NARROW 0, NARROW 0] SINK",
-                        "[NARROW 0, BROADCAST 0] SINK");
+                        "[NARROW 0, CONDITION 0] SHUFFLED",
+                        "[NARROW 0, CONDITION 0] SHUFFLED",
+                        "[SHUFFLE 6, SHUFFLE 5, CONDITION 0] SHUFFLED",
+                        "[NARROW 0, BROADCAST 0, ADDRESSED 7] SINK");
     }
 
     @Test

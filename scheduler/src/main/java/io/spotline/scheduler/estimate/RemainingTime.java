@@ -91,7 +91,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
                 sampleStageCount += progress;
             }
         }
-        otherSeconds += (job.stages.size() - stages.size()) * sampleSeconds / sampleStageCount;
+        otherSeconds += (job.usedStageCount - stages.size()) * sampleSeconds / sampleStageCount;
         return new RemainingTime(inputSeconds, otherSeconds);
     }
 

@@ -136,7 +136,7 @@ public final class ProtectionPlanner {
                             : (double) stage.results.count / stage.partitions.size();
         }
         double extrapolatedSeconds =
-                elapsedSeconds * job.stages.size() / Math.max(0.01, doneStageCount);
+                elapsedSeconds * job.usedStageCount / Math.max(0.01, doneStageCount);
         if (job.completionMicros.size() > RECENT_STAGE_COUNT) {
             // Stages tend to shrink as a job reduces its data.
             long recentMicros =
@@ -147,7 +147,7 @@ public final class ProtectionPlanner {
                     Math.min(
                             extrapolatedSeconds,
                             elapsedSeconds
-                                    + (job.stages.size() - doneStageCount)
+                                    + (job.usedStageCount - doneStageCount)
                                             * recentMicros
                                             / 1e6
                                             / RECENT_STAGE_COUNT);

@@ -31,7 +31,17 @@ public final class JobProgress {
     /** A stage's completion and its consumers' layouts share one batch, and so one round trip. */
     public void proposeRecords(JobRun job) {
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
-            if (!stage.progress.isResolutionProposed
+            if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
+                // A layout without tasks also completes the stage.
+                stage.progress.isResolutionProposed = true;
+                stage.progress.isCompletionProposed = true;
+                outbox.proposeRecord(
+                        job.id,
+                        MetadataRecord.newBuilder()
+                                .setStageResolved(
+                                        StageResolved.newBuilder().setStageIndex(stage.index)));
+                job.advancedStages.addAll(stage.consumers);
+            } else if (!stage.progress.isResolutionProposed
                     && stage.inputs.stream()
                             .allMatch(input -> input.progress.isCompletionProposed)) {
                 stage.progress.isResolutionProposed = true;
@@ -56,7 +66,7 @@ public final class JobProgress {
         }
         if (!job.isEnding
                 && job.stallReason.isEmpty()
-                && job.completionMicros.size() == job.stages.size()) {
+                && job.completionMicros.size() == job.usedStageCount) {
             job.isEnding = true;
             outbox.proposeRecord(
                     job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
@@ -78,6 +88,14 @@ public final class JobProgress {
     public void applyResolution(JobRun job, StageResolved record, long timeMicros) {
         StageRun stage = job.stages.get(record.getStageIndex());
         stage.progress.isResolutionProposed = true;
+        if (record.getLayout().getTaskCount() == 0) {
+            stage.progress.isCompletionProposed = true;
+            stage.progress.isCompleted = true;
+            job.advancedStages.addAll(stage.consumers);
+            lineage.activateStage(stage);
+            stage.disconnectStage();
+            return;
+        }
         stage.progress.startMicros = timeMicros;
         stage.resolveLayout(record.getLayout());
         if (stage.isRetained()) {

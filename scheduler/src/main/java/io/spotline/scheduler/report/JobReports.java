@@ -59,6 +59,7 @@ public final class JobReports {
                 StageReport.newBuilder()
                         .setStageIndex(stage.index)
                         .setName(stage.plan.getName())
+                        .setUnused(stage.isUnused())
                         .addAllOperatorNames(stage.plan.getOperatorNamesList())
                         .setOutputKind(formatConstant(stage.plan.getOutputKind()))
                         .setDivision(formatConstant(stage.plan.getDivision()))
@@ -76,10 +77,13 @@ public final class JobReports {
                         .setEndSeconds(stage.job.getElapsedSeconds(stage.progress.endMicros))
                         .setCopyCount(stage.copies.chosenCount)
                         .setCheckpointState(formatConstant(checkpointState));
-        for (StageInput input : stage.plan.getInputsList()) {
-            report.addInputsBuilder()
-                    .setStageIndex(input.getStageIndex())
-                    .setKind(formatConstant(input.getKind()));
+        for (int index = 0; index < stage.plan.getInputsCount(); index++) {
+            StageInput input = stage.plan.getInputs(index);
+            if (stage.inputEdges.readsInput(index)) {
+                report.addInputsBuilder()
+                        .setStageIndex(input.getStageIndex())
+                        .setKind(formatConstant(input.getKind()));
+            }
         }
         long recordCount = 0;
         for (Partition partition : stage.partitions) {

@@ -73,6 +73,6 @@ public final class StallDetector {
                 return "";
             }
         }
-        return job.completionMicros.size() == job.stages.size() ? "" : reason;
+        return job.completionMicros.size() == job.usedStageCount ? "" : reason;
     }
 }

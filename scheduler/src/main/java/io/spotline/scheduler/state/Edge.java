@@ -19,11 +19,11 @@ public final class Edge {
     public final StageRun consumer;
     final boolean isNarrow;
 
-    /** Whether all tasks read the same data: a broadcast or a summary. */
+    /** Whether every attempt of a task reads all of its range: a table or a summary. */
     final boolean isSideInput;
 
     /** The index in the consumer's {@code plan.getInputsList()}. */
-    private final int inputIndex;
+    final int inputIndex;
 
     Edge(StageRun producer, StageRun consumer, int inputIndex, InputKind kind) {
         this.producer = producer;

@@ -1,8 +1,10 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -46,8 +48,17 @@ public final class InputEdges {
                 .toList();
     }
 
+    /** Returns false if the stage is known not to read input {@code inputIndex}, or may not. */
+    public boolean readsInput(int inputIndex) {
+        StageInput input = stage.plan.getInputs(inputIndex);
+        return shapes.isEmpty()
+                ? !stage.isUnused() && !edges.get(inputIndex).producer.isUnused()
+                : ConditionalStages.isRead(input, shapes.get(inputIndex));
+    }
+
     void fixShapes() {
         shapes = createShapes();
+        wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
         meanTaskBytes =
                 edges.stream()
                                 .filter(edge -> !edge.isSideInput)

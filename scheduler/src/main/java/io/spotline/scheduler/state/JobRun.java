@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.JobSubmitted;
@@ -81,6 +82,9 @@ public final class JobRun {
     /** The slot time of the stored pieces of unfinished tasks. */
     private long pieceMicros;
 
+    /** The number of stages that are known to run. */
+    public int usedStageCount;
+
     public int maxDepth;
     public int savedCheckpointCount;
     public long savedCheckpointBytes;
@@ -113,7 +117,7 @@ public final class JobRun {
                         .setDefinition(submission.getDefinition())
                         .setGraph(graph)
                         .build();
-        for (Stage plan : submission.getGraph().getStagesList()) {
+        for (Stage plan : ConditionalStages.shareSourceTasks(submission.getGraph())) {
             StageRun stage = new StageRun(this, stages.size(), plan);
             for (StageInput edge : plan.getInputsList()) {
                 stage.connectInput(stages.get(edge.getStageIndex()), edge.getKind());
@@ -123,12 +127,27 @@ public final class JobRun {
                 advancedStages.add(stage);
             }
         }
+        updateUsedStages();
+    }
+
+    /** Derives the stage count and the depths, to which unused stages add nothing. */
+    void updateUsedStages() {
+        // The depth is part of the sort key of runnableStages.
+        List<StageRun> runnable = List.copyOf(runnableStages);
+        runnableStages.clear();
+        usedStageCount = 0;
         for (StageRun stage : stages.reversed()) {
+            if (!stage.isUnused()) {
+                usedStageCount++;
+                maxDepth = Math.max(maxDepth, stage.depth);
+            }
             for (StageRun input : stage.inputs) {
-                input.depth = Math.max(input.depth, stage.depth + 1);
-                maxDepth = Math.max(maxDepth, input.depth);
+                if (!stage.isUnused() || ConditionalStages.isConditional(input.plan)) {
+                    input.depth = Math.max(input.depth, stage.depth + 1);
+                }
             }
         }
+        runnableStages.addAll(runnable);
     }
 
     public @Nullable StageRun findStage(int stageIndex) {

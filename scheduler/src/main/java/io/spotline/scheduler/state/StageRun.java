@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
@@ -20,15 +21,15 @@ public final class StageRun {
     public final int index;
     public final Stage plan;
 
-    /** The size of the input that a source stage reads from the object store. */
-    public final long sourceBytes;
+    /** The size of the input that a source stage reads from the object store; 0 while unused. */
+    public long sourceBytes;
 
     public final InputEdges inputEdges = new InputEdges(this);
 
     /** In the order of their consumers. */
     public final List<Edge> outputEdges = new ArrayList<>();
 
-    /** The producer of each input edge, in the order of {@code plan.getInputsList()}. */
+    /** The producers that are not skipped, in the order of {@code plan.getInputsList()}. */
     public final List<StageRun> inputs = new ArrayList<>();
 
     /** The consumer of each of {@link #outputEdges}. */
@@ -57,8 +58,38 @@ public final class StageRun {
         this.job = job;
         this.index = index;
         this.plan = plan;
-        sourceBytes =
-                plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
+        sourceBytes = isUnused() ? 0 : sumSourceBytes();
+    }
+
+    private long sumSourceBytes() {
+        return plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
+    }
+
+    /** Returns whether the stage is conditional, and is skipped or may still be. */
+    public boolean isUnused() {
+        return !isResolved() && ConditionalStages.isConditional(plan);
+    }
+
+    /** Returns whether the stage's condition is complete and does not hold. */
+    public boolean isSkippable() {
+        if (!ConditionalStages.isConditional(plan)) {
+            return false;
+        }
+        StageRun table = job.stages.get(plan.getInputsList().getLast().getStageIndex());
+        return table.progress.isCompletionProposed
+                && ConditionalStages.isSkipped(plan, table.results.rawBytes);
+    }
+
+    /** Removes a skipped stage from its neighbors, so that no policy or estimate sees it. */
+    public void disconnectStage() {
+        for (StageRun input : inputs) {
+            input.consumers.removeIf(this::equals);
+            input.outputEdges.removeIf(edge -> edge.consumer == this);
+        }
+        consumers.forEach(consumer -> consumer.inputs.removeIf(this::equals));
+        inputs.clear();
+        consumers.clear();
+        outputEdges.clear();
     }
 
     /** Adds the edge for the next element of {@code plan.getInputsList()}. */
@@ -90,6 +121,10 @@ public final class StageRun {
         tasksByRank = tasks.toList();
         for (int rank = 0; rank < tasksByRank.size(); rank++) {
             tasksByRank.get(rank).rank = rank;
+        }
+        if (ConditionalStages.isConditional(plan)) {
+            sourceBytes = sumSourceBytes();
+            job.updateUsedStages();
         }
     }
 

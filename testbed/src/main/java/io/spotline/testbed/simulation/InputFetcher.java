@@ -77,7 +77,7 @@ final class InputFetcher {
         LocationTable table = worker.inputs.getTable(inputStage);
         InputRange range = attempt.spec.getInputs(inputIndex);
         switch (getInputKind(attempt, inputIndex)) {
-            case INPUT_KIND_SHUFFLE ->
+            case INPUT_KIND_SHUFFLE, INPUT_KIND_ADDRESSED ->
                     table.shuffleHolders.startFetch(
                             worker,
                             inputStage.profile.storedBytes() * inputStage.computeFraction(range),
@@ -87,7 +87,7 @@ final class InputFetcher {
                             worker, SUMMARY_BYTES * inputStage.partitions.length, onCompletion);
             case INPUT_KIND_BROADCAST ->
                     worker.scheduleAfter(fetchBroadcast(inputStage), onCompletion);
-            case INPUT_KIND_NARROW, UNRECOGNIZED ->
+            case INPUT_KIND_NARROW, INPUT_KIND_CONDITION, UNRECOGNIZED ->
                     worker.scheduleAfter(fetchPartitions(inputStage, table, range), onCompletion);
         }
     }

@@ -79,7 +79,8 @@ public record JobProfile(String name, List<StageProfile> stages) {
     }
 
     /** Returns the profile of a job that has completed on {@code network}. */
-    public static JobProfile fromReport(JobReport report, NetworkProfile network) {
+    public static JobProfile fromReport(JobReport fullReport, NetworkProfile network) {
+        JobReport report = LookupProfiles.removeUnusedStages(fullReport);
         if (!report.getState().equals(JobStates.COMPLETED) || report.getStagesCount() == 0) {
             throw new IllegalArgumentException(
                     "the report has state='%s' and %d stages; expected a completed job with stages"

@@ -6,9 +6,11 @@ import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The true state of a job. */
@@ -34,8 +36,14 @@ final class SimulatedJob {
                 .setOutputUri("s3://store/output/" + idText)
                 .setCheckpointUri("s3://store/checkpoints/" + idText);
         builder.setOptions(options);
+        Map<Integer, LookupStep> lookupSteps = LookupProfiles.findLookupSteps(profile.stages());
         for (StageProfile stage : profile.stages()) {
-            stages.add(new SimulatedStage(this, stages.size(), stage));
+            stages.add(
+                    new SimulatedStage(
+                            this,
+                            stages.size(),
+                            stage,
+                            lookupSteps.getOrDefault(stages.size(), LookupStep.LOOKUP_STEP_NONE)));
             builder.getGraphBuilder().setFingerprint(idText).addStages(stages.getLast().plan);
         }
         submission = builder.build();

@@ -4,6 +4,7 @@ import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
@@ -57,11 +58,11 @@ final class SimulatedStage {
 
     boolean isCheckpointReleased;
 
-    SimulatedStage(SimulatedJob job, int stageIndex, StageProfile profile) {
+    SimulatedStage(SimulatedJob job, int stageIndex, StageProfile profile, LookupStep lookupStep) {
         this.job = job;
         this.stageIndex = stageIndex;
         this.profile = profile;
-        plan = profile.createStage();
+        plan = profile.createStage().toBuilder().setLookupStep(lookupStep).build();
         List<InputShape> inputs =
                 IntStream.range(0, plan.getInputsCount())
                         .mapToObj(index -> getInputStage(index).createShape())
