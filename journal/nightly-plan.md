@@ -29,4 +29,4 @@ the top frame of 15% of the Java samples, led by `Bases.getWord` and `Bases.pack
 
 The broadcast tables grow with the input. With input in proportion to the fleet, each worker's share of the work is constant while
 the tables that it loads are not: at 1,000 workers and 200M pairs, about 0.33 GB of tables against 0.3 GB of its own partitions
-(estimate). Joining stages 14, 24, 30, 32 and 36 by shuffle, as the specification marks them, would remove that. It is not built.
+(estimate). Above a limit, the engine now partitions them; see [large-lookups.md](large-lookups.md).

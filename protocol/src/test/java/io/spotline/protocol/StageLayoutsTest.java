@@ -68,6 +68,7 @@ class StageLayoutsTest {
                                     .setEndPartition(right.getTaskCount())
                                     .setFirstBucket(nextBucket / scale)
                                     .setEndBucket(range.getEndBucket() / scale)
+                                    .setBucketCount(right.getBucketCount())
                                     .build());
             taskCount += nextBucket <= bucketIndex && bucketIndex < range.getEndBucket() ? 1 : 0;
             nextPartition = range.getEndPartition() % left.getTaskCount();

@@ -26,6 +26,7 @@ interface BroadcastTable<V> {
      * Returns the table of the step's side input. A broadcast is on the heap if it fits half the
      * memory budget, and the rows of one task if they fit an eighth.
      */
+    @SuppressWarnings("MustBeClosedChecker") // The task closes the arena.
     static <K, V> BroadcastTable<V> getTable(OperatorContext context, KeyDefinition<K, V> key) {
         TaskContext task = context.task();
         long budgetBytes = task.getEnvironment().getMemoryBudgetBytes();
