@@ -94,10 +94,15 @@ class Job:
         ]
 
     def find_stage(self, operator: str) -> int:
+        """Ignore the conditional stages, which repeat operators and are skipped here."""
         return next(
             index
             for index, stage in enumerate(self.stages)
             if operator in stage["operator_names"]
+            and all(
+                source.get("kind") != "INPUT_KIND_CONDITION"
+                for source in stage.get("inputs", [])
+            )
         )
 
 
