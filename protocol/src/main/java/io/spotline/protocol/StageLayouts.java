@@ -252,7 +252,8 @@ public final class StageLayouts {
         return (int) (((unitIndex + 1L) * rangeCount - 1) / unitCount);
     }
 
-    private static int computeBoundary(int unitCount, int taskCount, int partitionIndex) {
+    /** Returns the first of {@code unitCount} units that belongs to task {@code partitionIndex}. */
+    public static int computeBoundary(int unitCount, int taskCount, int partitionIndex) {
         return (int) ((long) unitCount * partitionIndex / taskCount);
     }
 }

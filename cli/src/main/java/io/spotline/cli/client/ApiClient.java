@@ -34,6 +34,9 @@ public final class ApiClient implements AutoCloseable {
     /** The poll interval is the job's wall time divided by this. */
     private static final int POLL_INTERVAL_DIVISOR = 100;
 
+    /** A report grows with its stages. This keeps the cost of polling independent of the plan. */
+    private static final long MIN_POLL_MILLIS_PER_STAGE = 2;
+
     private final LeaderConnection connection;
 
     /** A request fails when no leader has served it for {@code retryTimeout}. */
@@ -124,11 +127,15 @@ public final class ApiClient implements AutoCloseable {
             if (isExpired || JobStates.isTerminal(report.getState())) {
                 return report;
             }
-            long intervalMillis = (long) (report.getWallSeconds() * 1000 / POLL_INTERVAL_DIVISOR);
+            long intervalMillis = computePollMillis(report);
+            if (timeout != null) {
+                long remainingMillis =
+                        timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
+                intervalMillis =
+                        Math.min(intervalMillis, Math.max(MIN_POLL_MILLIS, remainingMillis));
+            }
             // The leader replies early if the job ends.
-            String query =
-                    "?wait_seconds="
-                            + Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS) / 1e3;
+            String query = "?wait_seconds=" + intervalMillis / 1e3;
             report =
                     parseReply(
                                     connection.sendRequest(
@@ -139,6 +146,13 @@ public final class ApiClient implements AutoCloseable {
                                     JobReport.newBuilder())
                             .build();
         }
+    }
+
+    private static long computePollMillis(JobReport report) {
+        long intervalMillis = (long) (report.getWallSeconds() * 1000 / POLL_INTERVAL_DIVISOR);
+        return Math.max(
+                Math.clamp(intervalMillis, MIN_POLL_MILLIS, MAX_POLL_MILLIS),
+                MIN_POLL_MILLIS_PER_STAGE * report.getStagesCount());
     }
 
     @Override

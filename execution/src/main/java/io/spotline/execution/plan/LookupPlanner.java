@@ -80,7 +80,7 @@ final class LookupPlanner {
                         PartitionedLookup.createResponseOutput(),
                         tableIndex);
 
-        stage.stage.addInputs(createLimitedInput(tableIndex, INPUT_KIND_BROADCAST));
+        stage.addInput(createLimitedInput(tableIndex, INPUT_KIND_BROADCAST));
         return stage.addInput(responseIndex, INPUT_KIND_ADDRESSED) - 1;
     }
 
@@ -99,7 +99,7 @@ final class LookupPlanner {
 
     private int addStage(
             StageBuilder stage, Node node, String suffix, OutputFactory<?> output, int tableIndex) {
-        stage.stage.addInputs(createLimitedInput(tableIndex, INPUT_KIND_CONDITION));
+        stage.addInput(createLimitedInput(tableIndex, INPUT_KIND_CONDITION));
         String name = node.name + " (" + suffix + ")";
         stages.add(stage.buildStage(name, OUTPUT_KIND_SHUFFLED, node, output, NO_SIDE_INPUT));
         return stages.size() - 1;

@@ -140,7 +140,7 @@ final class Planner {
         for (Node parent : node.parents) {
             StageBuilder parentStage = getPlan(parent).openStage;
             if (parent.operation instanceof Operation.Union && parentStage != null) {
-                stage.stage.addAllInputs(continueStage(parent).stage.getInputsList());
+                stage.takeInputs(continueStage(parent));
             } else {
                 stage.addInput(materializeNode(parent), INPUT_KIND_NARROW);
             }

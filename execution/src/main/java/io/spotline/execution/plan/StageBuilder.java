@@ -8,7 +8,9 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class StageBuilder {
     private final List<Node> operatorNodes = new ArrayList<>();
     private final Class<?> readerType;
     private List<EntryLayout> keyLayouts = List.of();
+    private Deque<StageInput> inputs = new ArrayDeque<>();
     private String lastName;
     private @Nullable String lastUserName;
 
@@ -36,6 +39,7 @@ final class StageBuilder {
     private StageBuilder(StageBuilder original) {
         stage.mergeFrom(original.stage.build());
         reader = original.reader;
+        inputs.addAll(original.inputs);
         operators.addAll(original.operators);
         operatorNodes.addAll(original.operatorNodes);
         readerType = original.readerType;
@@ -61,10 +65,25 @@ final class StageBuilder {
     /** Returns the index of the input. Steps share a broadcast input. */
     int addInput(int stageIndex, InputKind kind) {
         StageInput input = StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
-        if (kind == InputKind.INPUT_KIND_BROADCAST && stage.getInputsList().contains(input)) {
-            return stage.getInputsList().indexOf(input);
+        if (kind == InputKind.INPUT_KIND_BROADCAST && inputs.contains(input)) {
+            return List.copyOf(inputs).indexOf(input);
         }
-        return stage.addInputs(input).getInputsCount() - 1;
+        return addInput(input);
+    }
+
+    int addInput(StageInput input) {
+        inputs.add(input);
+        return inputs.size() - 1;
+    }
+
+    /** Appends the inputs of {@code source}, which is discarded. Copies only the shorter list. */
+    void takeInputs(StageBuilder source) {
+        if (inputs.size() < source.inputs.size()) {
+            inputs.reversed().forEach(source.inputs::addFirst);
+            inputs = source.inputs;
+        } else {
+            inputs.addAll(source.inputs);
+        }
     }
 
     void addOperator(Node node, OperatorFactory<?, ?> factory, int sideInputIndex) {
@@ -94,7 +113,7 @@ final class StageBuilder {
             stage.setDivision(division.getKind());
         }
         return new PlannedStage(
-                stage.setName(name).setOutputKind(kind).build(),
+                stage.setName(name).setOutputKind(kind).addAllInputs(inputs).build(),
                 reader,
                 List.copyOf(operators),
                 new PlannedStage.Step<>(outputNode.name, sideInputIndex, output),

@@ -68,6 +68,11 @@ public final class ClusterScheduler implements Scheduler {
     private static final long HOUSEKEEPING_INTERVAL_MICROS = 100_000;
     private static final long RETRY_INTERVAL_MICROS = 1_000_000;
 
+    /**
+     * More jobs lengthen the intervals of accounting records and timeline samples in proportion.
+     */
+    private static final double MAX_FULL_RATE_JOB_COUNT = 50;
+
     private final Map<Long, JobRun> jobsById = new LinkedHashMap<>();
     private final SchedulerConfig config;
     private final Outbox outbox;
@@ -256,7 +261,7 @@ public final class ClusterScheduler implements Scheduler {
     private void subscribeAdoptedAttempts(WorkerState worker) {
         worker.attemptsById.values().stream()
                 .filter(attempt -> !attempt.isPartial())
-                .forEach(attempt -> locations.subscribeToInputs(worker, attempt.task.stage));
+                .forEach(attempt -> locations.subscribeToInputs(worker, attempt.task));
     }
 
     private void applyWorkerEvent(WorkerState worker, WorkerEvent event) {
@@ -477,12 +482,16 @@ public final class ClusterScheduler implements Scheduler {
         for (JobRun job : jobsById.values()) {
             stalls.updateStallReason(job);
             attempts.cancelUnneededAttempts(job);
-            accountant.sampleTimeline(job, HOUSEKEEPING_INTERVAL_MICROS / 1e6);
+            accountant.sampleTimeline(job, scaleInterval(HOUSEKEEPING_INTERVAL_MICROS) / 1e6);
             forecaster.updateForecastIfDue(job);
         }
         if (!jobsById.isEmpty() && nowMicros >= nextAccountingMicros) {
             proposeAccounting();
         }
+    }
+
+    private long scaleInterval(long intervalMicros) {
+        return (long) (intervalMicros * Math.max(1, jobsById.size() / MAX_FULL_RATE_JOB_COUNT));
     }
 
     private void proposeFleet() {
@@ -500,7 +509,8 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void proposeAccounting() {
-        nextAccountingMicros = outbox.getNowMicros() + config.accountingIntervalMicros();
+        nextAccountingMicros =
+                outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
         jobsById.values().stream()
                 .filter(job -> !job.isEnding)
                 .forEach(accountant::proposeAccounting);

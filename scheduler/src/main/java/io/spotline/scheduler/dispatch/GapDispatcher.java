@@ -13,8 +13,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Leases the gaps of divided tasks, each to the slot that is free first. They go before new tasks,
@@ -51,6 +53,7 @@ public final class GapDispatcher {
             return true;
         }
         List<TaskGap> gaps = new ArrayList<>();
+        Set<JobRun> runningJobs = new HashSet<>(jobs);
         divisions
                 .getGapsByTask()
                 .forEach(
@@ -58,7 +61,7 @@ public final class GapDispatcher {
                             boolean isBlocked = task.stage.inputEdges.blocksTask(task);
                             for (Division.Gap gap : taskGaps) {
                                 if (!(isBlocked && task.needsInputs(gap.extracts()))
-                                        && jobs.contains(task.stage.job)) {
+                                        && runningJobs.contains(task.stage.job)) {
                                     gaps.add(new TaskGap(task, gap));
                                 }
                             }

@@ -10,8 +10,6 @@ import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -66,15 +64,20 @@ public final class TaskDispatcher {
     /** Returns whether a task that could run has found no worker with room. */
     public boolean dispatchTasks(List<JobRun> jobs) {
         boolean hasBacklog = false;
-        List<JobCursor> cursors = new ArrayList<>();
-        jobs.forEach(job -> cursors.add(new JobCursor(job)));
-        boolean isContended = cursors.stream().filter(cursor -> cursor.stage != null).count() > 1;
-        while (!cursors.isEmpty()) {
-            JobCursor cursor =
-                    Collections.min(
-                            cursors, Comparator.comparingInt(candidate -> candidate.job.load));
-            if (!cursor.leaseNextTask(isContended)) {
-                cursors.remove(cursor);
+        PriorityQueue<JobCursor> cursors =
+                new PriorityQueue<>(
+                        Comparator.<JobCursor>comparingInt(cursor -> cursor.job.load)
+                                .thenComparingInt(cursor -> cursor.order));
+        for (JobRun job : jobs) {
+            if (!job.runnableStages.isEmpty()) {
+                cursors.add(new JobCursor(job, cursors.size()));
+            }
+        }
+        boolean isContended = cursors.size() > 1;
+        for (JobCursor cursor; (cursor = cursors.poll()) != null; ) {
+            if (cursor.leaseNextTask(isContended)) {
+                cursors.add(cursor);
+            } else {
                 hasBacklog |= cursor.stage != null && cursor.blockedStageCount < MAX_BLOCKED_STAGES;
             }
         }
@@ -93,14 +96,16 @@ public final class TaskDispatcher {
     /** Walks the runnable tasks of one job during one pass. */
     private final class JobCursor {
         final JobRun job;
+        final int order;
         private @Nullable StageRun stage;
         private int nextRank;
         private int runnableCount;
         private int blockedStageCount;
 
-        JobCursor(JobRun job) {
+        JobCursor(JobRun job, int order) {
             this.job = job;
-            enterStage(job.runnableStages.isEmpty() ? null : job.runnableStages.first());
+            this.order = order;
+            enterStage(job.runnableStages.first());
         }
 
         private void enterStage(@Nullable StageRun nextStage) {

@@ -100,7 +100,7 @@ public final class Attempts {
                                             LocationPublisher.describePieces(List.of(extract))));
         }
         if (attempt.needsInputs()) {
-            locations.subscribeToInputs(worker, stage);
+            locations.subscribeToInputs(worker, task);
         }
         outbox.getMessage(worker).addTasks(spec);
         return attempt;

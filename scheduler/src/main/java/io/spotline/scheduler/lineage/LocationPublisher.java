@@ -7,6 +7,7 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +28,9 @@ public final class LocationPublisher {
     /** Limits the deltas that only add second holders to 200 messages per second and stage. */
     public static final long COPY_DELAY_MICROS_PER_SUBSCRIBER = 5000;
 
+    /** The mean number of subscriptions that one pass checks for a release. */
+    private static final int RELEASE_CHECKS_PER_PASS = 64;
+
     private static final class Subscription {
         final Set<WorkerState> subscribers = new LinkedHashSet<>();
         final Set<Partition> changedPartitions = new LinkedHashSet<>();
@@ -36,14 +40,19 @@ public final class LocationPublisher {
     }
 
     private final Map<StageRun, Subscription> subscriptionsByStage = new LinkedHashMap<>();
+
+    /** The subscriptions that have changed or copied partitions. */
+    private final Map<StageRun, Subscription> pendingByStage = new LinkedHashMap<>();
+
     private final Outbox outbox;
+    private int releaseBudget;
 
     public LocationPublisher(Outbox outbox) {
         this.outbox = outbox;
     }
 
-    public void subscribeToInputs(WorkerState worker, StageRun consumer) {
-        for (StageRun input : consumer.inputs) {
+    public void subscribeToInputs(WorkerState worker, Task task) {
+        for (StageRun input : task.stage.inputEdges.listProducers(task)) {
             Subscription subscription =
                     subscriptionsByStage.computeIfAbsent(input, _ -> new Subscription());
             if (subscription.subscribers.add(worker)) {
@@ -68,12 +77,14 @@ public final class LocationPublisher {
                                 || partition.holders.contains(partition.alternateHolder));
         if (!isCurrent) {
             subscription.changedPartitions.add(partition);
+            pendingByStage.put(partition.stage, subscription);
             subscription.table = null;
         } else if (partition.alternateHolder == null && partition.holders.size() == 2) {
             if (subscription.copiedPartitions.isEmpty()) {
                 subscription.firstCopyMicros = outbox.getNowMicros();
             }
             subscription.copiedPartitions.add(partition);
+            pendingByStage.put(partition.stage, subscription);
         }
     }
 
@@ -85,10 +96,11 @@ public final class LocationPublisher {
 
     public void removeJob(JobRun job) {
         subscriptionsByStage.keySet().removeIf(stage -> stage.job == job);
+        pendingByStage.keySet().removeIf(stage -> stage.job == job);
     }
 
     public void publishDeltas() {
-        subscriptionsByStage.forEach(
+        pendingByStage.forEach(
                 (stage, subscription) -> {
                     addDueCopies(subscription);
                     if (!subscription.changedPartitions.isEmpty()) {
@@ -99,6 +111,7 @@ public final class LocationPublisher {
                                 worker -> outbox.getMessage(worker).addLocations(delta));
                     }
                 });
+        pendingByStage.values().removeIf(subscription -> subscription.copiedPartitions.isEmpty());
     }
 
     private void addDueCopies(Subscription subscription) {
@@ -113,6 +126,11 @@ public final class LocationPublisher {
 
     /** Must be the last step of a pass, because workers apply releases after tables. */
     public void releaseUnreadStages() {
+        releaseBudget += RELEASE_CHECKS_PER_PASS;
+        if (releaseBudget < subscriptionsByStage.size()) {
+            return;
+        }
+        releaseBudget = 0;
         for (var entries = subscriptionsByStage.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<StageRun, Subscription> entry = entries.next();
             if (!entry.getKey().isFrontier() && !entry.getKey().hasActiveReader()) {
@@ -120,6 +138,7 @@ public final class LocationPublisher {
                 entry.getValue()
                         .subscribers
                         .forEach(worker -> outbox.getMessage(worker).addReleasedInputs(key));
+                pendingByStage.remove(entry.getKey());
                 entries.remove();
             }
         }

@@ -34,7 +34,7 @@ public final class JobProgress {
             if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
                 // A layout without tasks also completes the stage.
                 stage.progress.isResolutionProposed = true;
-                stage.progress.isCompletionProposed = true;
+                markCompletionProposed(stage);
                 outbox.proposeRecord(
                         job.id,
                         MetadataRecord.newBuilder()
@@ -42,8 +42,7 @@ public final class JobProgress {
                                         StageResolved.newBuilder().setStageIndex(stage.index)));
                 job.advancedStages.addAll(stage.consumers);
             } else if (!stage.progress.isResolutionProposed
-                    && stage.inputs.stream()
-                            .allMatch(input -> input.progress.isCompletionProposed)) {
+                    && stage.progress.pendingInputCount == 0) {
                 stage.progress.isResolutionProposed = true;
                 StageLayout layout =
                         StageLayouts.chooseLayout(stage.plan, stage.inputEdges.createShapes());
@@ -57,7 +56,7 @@ public final class JobProgress {
             } else if (!stage.progress.isCompletionProposed
                     && stage.isResolved()
                     && stage.results.count == stage.partitions.size()) {
-                stage.progress.isCompletionProposed = true;
+                markCompletionProposed(stage);
                 outbox.proposeRecord(
                         job.id,
                         MetadataRecord.newBuilder().setStageCompleted(describeCompletion(stage)));
@@ -70,6 +69,13 @@ public final class JobProgress {
             job.isEnding = true;
             outbox.proposeRecord(
                     job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
+        }
+    }
+
+    private static void markCompletionProposed(StageRun stage) {
+        if (!stage.progress.isCompletionProposed) {
+            stage.progress.isCompletionProposed = true;
+            stage.consumers.forEach(consumer -> consumer.progress.pendingInputCount--);
         }
     }
 
@@ -89,7 +95,7 @@ public final class JobProgress {
         StageRun stage = job.stages.get(record.getStageIndex());
         stage.progress.isResolutionProposed = true;
         if (record.getLayout().getTaskCount() == 0) {
-            stage.progress.isCompletionProposed = true;
+            markCompletionProposed(stage);
             stage.progress.isCompleted = true;
             job.advancedStages.addAll(stage.consumers);
             lineage.activateStage(stage);
@@ -125,7 +131,7 @@ public final class JobProgress {
         }
         // isCompleted is part of the sort key of runnableStages.
         job.runnableStages.remove(stage);
-        stage.progress.isCompletionProposed = true;
+        markCompletionProposed(stage);
         stage.progress.isCompleted = true;
         job.runnableStages.add(stage);
         stage.progress.endMicros = timeMicros;

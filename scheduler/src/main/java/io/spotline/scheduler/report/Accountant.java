@@ -5,6 +5,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.TimelineSample;
 import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.FleetMeter;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
@@ -22,6 +23,7 @@ public final class Accountant {
     private final Collection<JobRun> jobs;
     private final Fleet fleet;
     private final Outbox outbox;
+    private final FleetMeter meter = new FleetMeter();
     private double priceSum;
     private long billedMicros;
 
@@ -59,9 +61,12 @@ public final class Accountant {
     public void billFleet() {
         long nowMicros = outbox.getNowMicros();
         if (nowMicros > billedMicros) {
-            for (JobRun job : jobs) {
-                addCharge(
-                        job, billedMicros, fleet.getWorkerCount(), fleet.getSlotCount(), priceSum);
+            if (!jobs.isEmpty()) {
+                meter.addCharge(
+                        (nowMicros - billedMicros) / 1e6 / jobs.size(),
+                        fleet.getWorkerCount(),
+                        fleet.getSlotCount(),
+                        priceSum);
             }
             billedMicros = nowMicros;
         }
@@ -69,6 +74,7 @@ public final class Accountant {
 
     /** Bills the time between the submission of a job and the commit of its record. */
     public void billSubmission(JobRun job) {
+        job.startBilling(meter);
         addCharge(job, job.submittedMicros, fleet.getWorkerCount(), fleet.getSlotCount(), priceSum);
     }
 
@@ -87,11 +93,7 @@ public final class Accountant {
     private void addCharge(
             JobRun job, long sinceMicros, int workerCount, int slotCount, double price) {
         double seconds = Math.max(0, outbox.getNowMicros() - sinceMicros) / 1e6 / jobs.size();
-        JobReport.Builder counters = job.counters;
-        counters.setBilledWorkerSeconds(counters.getBilledWorkerSeconds() + seconds * workerCount)
-                .setBilledSlotSeconds(counters.getBilledSlotSeconds() + seconds * slotCount)
-                .setPriceWeightedWorkerSeconds(
-                        counters.getPriceWeightedWorkerSeconds() + seconds * price);
+        job.addCharge(seconds * workerCount, seconds * slotCount, seconds * price);
     }
 
     public void proposeAccounting(JobRun job) {

@@ -22,6 +22,9 @@ public final class Forecaster {
     private static final double MIN_INTERVAL_SECONDS = 0.5;
     private static final double INTERVAL_FRACTION = 0.002;
 
+    /** A forecast visits every stage, so this bounds its share of the scheduler's time. */
+    private static final double MIN_INTERVAL_SECONDS_PER_STAGE = 0.0005;
+
     /** A warning ends only below this fraction of its limit, so that it does not flap. */
     private static final double WARNING_END_FRACTION = 0.97;
 
@@ -61,9 +64,13 @@ public final class Forecaster {
     public void updateForecastIfDue(JobRun job) {
         double elapsedSeconds = job.getElapsedSeconds(outbox.getNowMicros());
         if (elapsedSeconds >= job.nextForecastSeconds || job.isCommitDecided) {
+            double minIntervalSeconds =
+                    Math.max(
+                            MIN_INTERVAL_SECONDS,
+                            MIN_INTERVAL_SECONDS_PER_STAGE * job.stages.size());
             job.nextForecastSeconds =
                     elapsedSeconds
-                            + Math.max(MIN_INTERVAL_SECONDS, INTERVAL_FRACTION * elapsedSeconds);
+                            + Math.max(minIntervalSeconds, INTERVAL_FRACTION * elapsedSeconds);
             updateForecast(job, elapsedSeconds);
         }
     }
@@ -88,6 +95,7 @@ public final class Forecaster {
         } else {
             return;
         }
+        job.updateBill();
         JobReport.Builder counters = job.counters;
         double remainingWorkerSeconds =
                 accountant.getFleetFraction()

@@ -20,6 +20,7 @@ public final class JobReports {
 
     /** Returns the counters of {@code job}, without stages or history. */
     static JobReport.Builder createSummary(JobRun job, long nowMicros) {
+        job.updateBill();
         String state = job.stallReason.isEmpty() ? JobStates.RUNNING : JobStates.STALLED;
         JobDefinition definition = job.submission.getDefinition();
         return job.counters

@@ -1,9 +1,7 @@
 package io.spotline.scheduler.state;
 
 import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.InputRange;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Queue;
 
 /**
@@ -33,12 +31,6 @@ public final class Edge {
         isSideInput = !isNarrow && kind != InputKind.INPUT_KIND_SHUFFLE;
         // Until its ranges are known, the consumer demands every partition.
         producer.lineage.wideDemandCount++;
-    }
-
-    /** Returns the producer's partitions in this edge's element of a task's {@code ranges}. */
-    List<Partition> selectPartitions(List<InputRange> ranges) {
-        InputRange range = ranges.get(inputIndex);
-        return producer.partitions.subList(range.getFirstPartition(), range.getEndPartition());
     }
 
     /** Adds {@code demandChange}, which is 1 or -1, to the demand for every partition. */

@@ -19,6 +19,9 @@ public final class InputEdges {
     /** Empty until the stage is resolved. */
     private List<StageLayouts.InputShape> shapes = List.of();
 
+    /** The partitions of all narrow edges in order, of which each task reads one range. */
+    private List<Partition> narrowPartitions = List.of();
+
     /** The number of tasks for which {@link Task#demandsInputs} holds. */
     private int demandingTaskCount;
 
@@ -59,6 +62,8 @@ public final class InputEdges {
     void fixShapes() {
         shapes = createShapes();
         wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
+        narrowPartitions =
+                narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
         meanTaskBytes =
                 edges.stream()
                                 .filter(edge -> !edge.isSideInput)
@@ -81,12 +86,22 @@ public final class InputEdges {
         if (narrowEdges.isEmpty()) {
             return List.of();
         }
-        List<Partition> partitions = new ArrayList<>(1);
-        List<InputRange> ranges = computeRanges(task);
-        for (Edge edge : narrowEdges) {
-            partitions.addAll(edge.selectPartitions(ranges));
+        int taskCount = stage.layout.getTaskCount();
+        return narrowPartitions.subList(
+                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index),
+                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index + 1));
+    }
+
+    /** Returns the stages of which {@code task} reads at least one partition. */
+    public List<StageRun> listProducers(Task task) {
+        List<StageRun> producers = new ArrayList<>();
+        for (Partition partition : findNarrowPartitions(task)) {
+            if (producers.isEmpty() || producers.getLast() != partition.stage) {
+                producers.add(partition.stage);
+            }
         }
-        return partitions;
+        wideEdges.forEach(edge -> producers.add(edge.producer));
+        return producers;
     }
 
     /** Returns the stored bytes that all tasks together read over narrow edges. */

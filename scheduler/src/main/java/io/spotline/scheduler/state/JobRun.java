@@ -67,6 +67,11 @@ public final class JobRun {
     /** The time up to which earlier leaders have billed this job. */
     public long inheritedBillingMicros;
 
+    private FleetMeter meter = new FleetMeter();
+
+    /** The reading of {@link #meter} up to which {@link #counters} are billed. */
+    private FleetMeter.Reading billedReading = meter.getReading();
+
     /** A worker that has loaded the job's jar. */
     public @Nullable WorkerState jarHolder;
 
@@ -177,6 +182,28 @@ public final class JobRun {
         for (StageReport report : record.getStagesList()) {
             stages.get(report.getStageIndex()).counters.inheritReport(report);
         }
+    }
+
+    public void startBilling(FleetMeter fleetMeter) {
+        meter = fleetMeter;
+        billedReading = meter.getReading();
+    }
+
+    /** Call before reading the billed times of {@link #counters}. */
+    public void updateBill() {
+        FleetMeter.Reading reading = meter.getReading();
+        addCharge(
+                reading.workerSeconds() - billedReading.workerSeconds(),
+                reading.slotSeconds() - billedReading.slotSeconds(),
+                reading.priceWeightedSeconds() - billedReading.priceWeightedSeconds());
+        billedReading = reading;
+    }
+
+    public void addCharge(double workerSeconds, double slotSeconds, double priceWeightedSeconds) {
+        counters.setBilledWorkerSeconds(counters.getBilledWorkerSeconds() + workerSeconds)
+                .setBilledSlotSeconds(counters.getBilledSlotSeconds() + slotSeconds)
+                .setPriceWeightedWorkerSeconds(
+                        counters.getPriceWeightedWorkerSeconds() + priceWeightedSeconds);
     }
 
     public void addPieceMicros(long micros) {

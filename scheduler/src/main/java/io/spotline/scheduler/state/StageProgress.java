@@ -10,6 +10,9 @@ public final class StageProgress {
     public long startMicros;
     public long endMicros;
 
+    /** The number of input edges whose producer lacks {@link #isCompletionProposed}. */
+    public int pendingInputCount;
+
     /** The number of output edges whose consumer is complete. */
     public int completedConsumerCount;
 }

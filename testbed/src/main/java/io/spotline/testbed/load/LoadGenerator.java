@@ -1,6 +1,7 @@
 package io.spotline.testbed.load;
 
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Source;
@@ -55,9 +56,10 @@ public final class LoadGenerator implements AutoCloseable {
                 stage.setSource(Source.newBuilder().setRangeCount(rangeCount));
             } else {
                 stage.addInputs(
-                        StageInput.newBuilder()
-                                .setStageIndex(index - 1)
-                                .setKind(InputKind.INPUT_KIND_SHUFFLE));
+                                StageInput.newBuilder()
+                                        .setStageIndex(index - 1)
+                                        .setKind(InputKind.INPUT_KIND_SHUFFLE))
+                        .setDivision(DivisionKind.DIVISION_KIND_BY_KEY);
             }
             if (index < stageCount) {
                 stage.setOutputKind(OutputKind.OUTPUT_KIND_SHUFFLED).setFixedTaskCount(taskCount);

@@ -2,12 +2,15 @@ package io.spotline.worker.concurrent;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop that owns the worker's state, and a thread pool for blocking I/O. Anything that an
@@ -18,6 +21,8 @@ import java.util.function.Supplier;
 public final class WorkerLoop implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final int MAX_DISK_THREAD_COUNT = 64;
+
     private final EventLoop eventLoop;
     private final Consumer<Throwable> failureHandler;
     private final ExecutorService blockingPool =
@@ -27,6 +32,9 @@ public final class WorkerLoop implements AutoCloseable {
                             .inheritInheritableThreadLocals(false)
                             .name("worker-io-", 0)
                             .factory());
+
+    private final Queue<Runnable> diskActions = new ArrayDeque<>();
+    private int diskThreadCount;
 
     public WorkerLoop(EventLoop eventLoop, Consumer<Throwable> failureHandler) {
         this.eventLoop = eventLoop;
@@ -67,6 +75,33 @@ public final class WorkerLoop implements AutoCloseable {
                     T result = work.get();
                     postAction(() -> resultHandler.accept(result));
                 });
+    }
+
+    /**
+     * Like {@link #runBlocking}, but with a bounded number of threads, because one task can have
+     * thousands of inputs. {@code action} must wait only for the local disk.
+     */
+    public void runDiskAction(Runnable action) {
+        synchronized (diskActions) {
+            diskActions.add(action);
+            if (diskThreadCount == MAX_DISK_THREAD_COUNT) {
+                return;
+            }
+            diskThreadCount++;
+        }
+        runBlocking(
+                () -> {
+                    for (Runnable next; (next = takeDiskAction()) != null; ) {
+                        runGuarded(next);
+                    }
+                });
+    }
+
+    private @Nullable Runnable takeDiskAction() {
+        synchronized (diskActions) {
+            diskThreadCount -= diskActions.isEmpty() ? 1 : 0;
+            return diskActions.poll();
+        }
     }
 
     /** Runs {@code action} on the calling thread. */

@@ -31,6 +31,7 @@ final class FetchBuffer {
 
     private final MemoryPool pool;
     private final DataDirectory directory;
+    private final int sliceCount;
     private final List<MemorySegment> allocations = new ArrayList<>();
     private MemorySegment unusedMemory = MemorySegment.NULL;
     private @Nullable FileChannel spillChannel;
@@ -40,7 +41,8 @@ final class FetchBuffer {
     /** The space of one slice: {@code memory}, or else a range of the spill file. */
     record Extent(@Nullable MemorySegment memory, long spillOffset, long length) {}
 
-    FetchBuffer(MemoryPool pool, DataDirectory directory) {
+    FetchBuffer(MemoryPool pool, DataDirectory directory, int sliceCount) {
+        this.sliceCount = sliceCount;
         this.pool = pool;
         this.directory = directory;
     }
@@ -60,7 +62,9 @@ final class FetchBuffer {
     private synchronized @Nullable MemorySegment allocateMemory(long length) {
         if (length > unusedMemory.byteSize()) {
             boolean isSmall = length < SHARED_PAGE_BYTES / 4;
-            MemorySegment memory = pool.allocateMemory(isSmall ? SHARED_PAGE_BYTES : length);
+            MemorySegment memory =
+                    pool.allocateMemory(
+                            isSmall ? Math.min(SHARED_PAGE_BYTES, length * sliceCount) : length);
             if (memory == null) {
                 return null;
             }

@@ -58,7 +58,9 @@ public final class InputFetch {
             boolean isBroadcast) {
         this.priority = priority;
         this.table = table;
-        loader = new SliceLoader(context, progress);
+        loader =
+                new SliceLoader(
+                        context, progress, range.getEndPartition() - range.getFirstPartition());
         requests = new RequestScheduler(context, progress, loader, isBroadcast);
         assigner = new SliceAssigner(context, table, progress, loader, requests);
         for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {

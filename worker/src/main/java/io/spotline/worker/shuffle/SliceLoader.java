@@ -31,10 +31,10 @@ final class SliceLoader {
 
     private record Verification(@Nullable IOException failure) {}
 
-    SliceLoader(FetchContext context, FetchProgress progress) {
+    SliceLoader(FetchContext context, FetchProgress progress, int sliceCount) {
         this.context = context;
         this.progress = progress;
-        buffer = new FetchBuffer(context.memory(), context.directory());
+        buffer = new FetchBuffer(context.memory(), context.directory(), sliceCount);
     }
 
     void readLocalSlices(List<InputSlice> localSlices) {
@@ -129,16 +129,21 @@ final class SliceLoader {
     private <T> void runBlocking(Supplier<T> work, Consumer<T> resultHandler) {
         blockingCallCount++;
         context.loop()
-                .runBlocking(
-                        work,
-                        result -> {
-                            blockingCallCount--;
-                            releaseBufferIfUnused();
-                            if (!progress.isFinished()) {
-                                resultHandler.accept(result);
-                                progress.continueFetch();
-                            }
+                .runDiskAction(
+                        () -> {
+                            T result = work.get();
+                            context.loop()
+                                    .postAction(() -> finishBlockingCall(result, resultHandler));
                         });
+    }
+
+    private <T> void finishBlockingCall(T result, Consumer<T> resultHandler) {
+        blockingCallCount--;
+        releaseBufferIfUnused();
+        if (!progress.isFinished()) {
+            resultHandler.accept(result);
+            progress.continueFetch();
+        }
     }
 
     List<MemorySegment> getSegments(List<InputSlice> verifiedSlices) throws IOException {
@@ -171,7 +176,7 @@ final class SliceLoader {
                     }
                 };
         if (buffer.usesFiles()) {
-            context.loop().runBlocking(release);
+            context.loop().runDiskAction(release);
         } else {
             release.run();
         }

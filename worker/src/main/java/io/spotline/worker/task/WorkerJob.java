@@ -44,6 +44,7 @@ final class WorkerJob {
     private final Path jarFile;
     private final JobThreads threads;
     private final SourceReadCounter sourceReads;
+    private @Nullable InputFetch emptyFetch;
     private @Nullable LoadedJob loadedJob;
     private @Nullable RunningTask loadSuspect;
     private boolean isLoading;
@@ -165,6 +166,18 @@ final class WorkerJob {
                 task.getPriority() < MAX_REBUILD_PRIORITY || task.getRange().getFirst() > 0
                         ? ReadPriority.READ_PRIORITY_REBUILD
                         : ReadPriority.READ_PRIORITY_TASK;
+        if (range.getFirstPartition() == range.getEndPartition()) {
+            // A task of a wide union reads few of its inputs, and gets no table of the others.
+            if (emptyFetch == null) {
+                emptyFetch =
+                        InputFetch.startFetch(
+                                services.fetchContext(),
+                                new LocationTable(StageKey.getDefaultInstance()),
+                                range,
+                                priority);
+            }
+            return emptyFetch.retainFetch();
+        }
         LocationTable table = getTable(input.getStageIndex());
         if (!isShared(input)) {
             return InputFetch.startFetch(services.fetchContext(), table, range, priority);
