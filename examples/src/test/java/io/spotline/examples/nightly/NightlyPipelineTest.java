@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NightlyPipelineTest {
     private static final Map<String, Digest> TINY_DIGESTS =
@@ -38,8 +38,9 @@ class NightlyPipelineTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 2000})
-    void producesTheExpectedDigestsWithPartitionedTables(long limitBytes) throws Exception {
+    @CsvSource({"0, false", "2000, true"})
+    void producesTheExpectedDigestsWithPartitionedTables(
+            String limitBytes, String shufflesCandidates) throws Exception {
         GenerateReads.writeInputs(input, Scale.TINY.getPairCount(), 1, true);
 
         List<LocalRunner.StageResult> stages =
@@ -49,7 +50,9 @@ class NightlyPipelineTest {
                                 "input",
                                 input.toString(),
                                 "broadcast_limit_bytes",
-                                Long.toString(limitBytes)),
+                                limitBytes,
+                                "shuffle_candidates",
+                                shufflesCandidates),
                         output);
 
         assertThat(stages)
