@@ -502,6 +502,8 @@ class Clients:
             lambda: not self.find_cluster_errors(api),
             max(5, self.deadline - time.time()),
         )
+        # The coordinator closes a connection that is idle during the following waits.
+        cluster_errors = self.find_cluster_errors(api)
         wait_until(
             lambda: (
                 not (
@@ -519,7 +521,7 @@ class Clients:
                 time.time(),
                 reports,
                 job_logs,
-                self.find_cluster_errors(api),
+                cluster_errors,
                 self.list_temporary_objects(outputs),
                 self.store.list_unfinished_uploads(),
                 count_hanging_commands() if has_commands else 0,
