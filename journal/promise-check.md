@@ -131,6 +131,44 @@ directory store (10001).
 - The checks had a wrong name for the request that completes a multipart upload. No earlier run had sent one.
 - The documentation gives no time for detecting a store outage. The 5 s of `store_outages` come from the leader's probe, which takes 3.5 s.
 
+## Division, pipes and faults of job code
+
+Seeds from 11000 add these. All runs had 25 s of faults, six at a time on a shared 32-core machine. No failed seed was run again.
+
+| Commit | Seeds | Passed | Only decreasing times | Other violations | Incomplete |
+| --- | --- | --- | --- | --- | --- |
+| `3e3a2eb` | 11900 to 11905 | 2 | 4 | 0 | 0 |
+| `3e3a2eb` | 42 from 11001, then stopped for the fix of bug 25 | 7 | 18 | 9 | 8 |
+| `6c1f402` | 11101 to 11200 | 22 | 72 | 6 | 0 |
+| `372ea4f` | 11202, 11219, 11239 | 3 | 0 | 0 | 0 |
+
+The machine ran out of threads for some seconds, which caused the incomplete runs and the violations of seeds 11020 and 11021.
+
+| # | Violation | Cause, inferred from the histories | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 23 | The wall time fell from `committing` to `completed`. | Live reports kept counting while the final one was replicated. | 49 of the 100 | `9f6e357` |
+| 24 | The compute time fell at a failover. | Replies were up to 1 s ahead of the replicated accounting. | 49 of the 100 | `9f6e357` |
+| 25 | **Completed outputs had wrong bytes.** That of 11035 lacked a range of about 450 input rows. | A head kept its fetched pieces after a later split. | 11003, 11016, 11022, 11032, 11035 | `5123584` |
+| 26 | **Completed outputs had a damaged row**, or a valid job failed with invalid UTF-8. | A `pipe`'s stdout file has no checksum. | 11181; 11011, 11158 | Open |
+| 27 | A job under `checkpoint-all` never ended. | An upload was retried forever on the worker with a wrong secret. | 11003, 11138, 11163 | `372ea4f`, not confirmed |
+| 28 | One crash failed a job. | A worker without the program had used up two of the task's three failures. | 11036 | `34a9f3d`, not confirmed |
+| 29 | A hanging command got no second attempt, and a crashing job beside it never ended. | Unknown. | 11116, 11195 | Perhaps `34a9f3d`, `0604d01` and `08bd7dc` |
+
+- Bug 25 appeared in 5 of 34 complete runs before its fix, and in none of 100 after it.
+- The reference runs on one slot, because a cold JVM can make even a fast function slow enough to divide: three `chain` and
+  `skewed_join` jobs were.
+- A job takes at most one injected crash, because the third failure of a task rightly fails it.
+- The mutants of `checkpoint_reads`, `no_rollback` and `accounting` no longer matched the source. Their replacements were detected at `372ea4f`.
+
+| Test changed since 0.1.0 | Verdict |
+| --- | --- |
+| `recoversByItselfWhenMostMembersCannotOpenTheirStorage` | **Weaker**: it restarts the members, instead of stopping the Raft servers of running ones. |
+| `orphanedManifestBlocksNoLaterJob` | One assertion less, that the cleanup deletes the orphan, which it no longer does by design. The rest is the same. |
+| `MemberRepairTest.isEmptyFragment` | As strict: it ignores only the new timestamp. |
+| `spreadsBroadcastOverConcurrentReaders` | Stricter: it counts the holder's copies. It now uses TLS instead of the loopback handshake. |
+| The billing ratio of `RecoveryIT` | Stricter, 10 ms instead of 5%, but it no longer lets the job end before both workers have registered again. |
+| `TRANSIENT_ERROR` of `RandomSchedule` | **Narrower**: a preemption skips the counting of worker faults and the quarantine. |
+
 ## Review of changed tests
 
 Every change to an existing test from `57a81ad` to `b21860c` was reviewed for strictness, as was `5d22cac`.
