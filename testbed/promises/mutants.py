@@ -132,6 +132,12 @@ MUTANTS = {
         "job.updateComputeSeconds(nowMicros) / 1000",
         "coordinator_pause",
     ),
+    "monotonic_times": Mutant(
+        "JobReports",
+        "job.getElapsedSeconds(nowMicros)",
+        "job.getElapsedSeconds(nowMicros) + Math.random() / 2",
+        "worker_pause",
+    ),
     "cleanup": Mutant(
         "JobFinisher",
         "context.store().deletePrefix(job.getCheckpointUri())",

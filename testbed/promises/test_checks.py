@@ -356,6 +356,16 @@ class CheckTest(unittest.TestCase):
         self.final_report |= {"state": "cancelled", "compute_seconds": 0}
         self.assert_violation("accounting", "compute_seconds=0")
 
+    def test_rejects_decreasing_times(self) -> None:
+        self.saved_report.reports[0] |= {"wall_seconds": 8, "compute_seconds": 2}
+        self.assert_violation("monotonic_times", "wall_seconds fell from 8")
+        self.assert_violation("monotonic_times", "compute_seconds fell from 2")
+
+    def test_accepts_any_order_of_times_in_concurrent_calls(self) -> None:
+        call = create_call("get", 14.05, "running", wall_seconds=3)
+        call.end = 14.06
+        self.assertEqual({}, find_violations(History([*self.events, call])))
+
     def test_rejects_remaining_command(self) -> None:
         self.final_state.hanging_command_count = 1
         self.assert_violation("cleanup", "hanging commands")

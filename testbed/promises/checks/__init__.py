@@ -25,6 +25,7 @@ CHECKS: dict[str, Callable[[Timeline], Iterator[str]]] = {
     "stalls": reports.check_stalls,
     "store_outages": reports.check_store_outages,
     "accounting": reports.check_accounting,
+    "monotonic_times": reports.check_monotonic_times,
     "cleanup": reports.check_cleanup,
     "internal_errors": reports.check_internal_errors,
 }

@@ -1,16 +1,18 @@
 """Promises 4 and 5, cleanup, and the absence of internal errors."""
 
 import math
+from collections import deque
 from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
-from promises.checks.timeline import Timeline
+from promises.checks.timeline import Job, Timeline
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
 # The leader probes the store for 3.5 s, and 1.5 s of slack.
 OUTAGE_DETECTION_SECONDS = 5
 WALL_TIME_TOLERANCE_SECONDS = 1
+ROUNDING_SECONDS = 1e-6
 DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
 
 
@@ -91,6 +93,32 @@ def check_store_outages(timeline: Timeline) -> Iterator[str]:
                     state != "stalled" and call.start > start + OUTAGE_DETECTION_SECONDS
                 ):
                     yield f"{job} was still {state} during the store outage from {outage.time:.3f}, by {call.operation}"
+
+
+def find_decreasing_time(job: Job, name: str) -> Iterator[str]:
+    """Compare the field `name` of each report with those received before its request."""
+    reports = [
+        (call, report.get(name, 0))
+        for call, report in job.observations
+        if call.operation != "list"
+    ]
+    received = deque(sorted(reports, key=lambda report: report[0].end))
+    max_value, max_address = 0, ""
+    for call, value in sorted(reports, key=lambda report: report[0].start):
+        while received and received[0][0].end < call.start:
+            earlier_call, earlier_value = received.popleft()
+            if earlier_value >= max_value:
+                max_value, max_address = earlier_value, earlier_call.address
+        if value < max_value - ROUNDING_SECONDS:
+            yield f"{job}: {name} fell from {max_value} at {max_address} to {value} at {call.address}, by {call.operation} at {call.start:.3f}"
+            return
+
+
+def check_monotonic_times(timeline: Timeline) -> Iterator[str]:
+    """No leader reports less wall or compute time for a job than was reported before."""
+    for job in timeline.jobs:
+        yield from find_decreasing_time(job, "wall_seconds")
+        yield from find_decreasing_time(job, "compute_seconds")
 
 
 def check_accounting(timeline: Timeline) -> Iterator[str]:
