@@ -94,7 +94,11 @@ public final class StageLayouts {
             return (int)
                     Math.min(narrowPartitionCount, Math.max(maxNarrowPartitionCount, countBySize));
         }
-        return Math.min(countBySize, findMinBucketCount(stage, inputs));
+        return Math.min(
+                stage.getRoundsTaskCount()
+                        ? PartitionCounts.roundTaskCount(countBySize)
+                        : countBySize,
+                findMinBucketCount(stage, inputs));
     }
 
     /**

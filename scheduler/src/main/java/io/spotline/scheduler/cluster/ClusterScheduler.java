@@ -21,6 +21,7 @@ import io.spotline.scheduler.dispatch.AttemptSplitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
+import io.spotline.scheduler.dispatch.Prefetcher;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
@@ -96,6 +97,7 @@ public final class ClusterScheduler implements Scheduler {
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
     private final TaskDispatcher dispatcher;
+    private final Prefetcher prefetcher;
     private final Speculator speculator;
     private final Divisions divisions;
     private final GapDispatcher gapDispatcher;
@@ -153,6 +155,7 @@ public final class ClusterScheduler implements Scheduler {
         failures = new FailureHandler(fleet, progress, outbox);
         verifier = new DeterminismVerifier(fleet, progress, outbox);
         dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
+        prefetcher = new Prefetcher(fleet, attempts, locations, failures, outbox);
         gapDispatcher = new GapDispatcher(fleet, attempts, divisions, failures, outbox);
         splitter =
                 new AttemptSplitter(
@@ -402,6 +405,7 @@ public final class ClusterScheduler implements Scheduler {
         replicator.removeJob(job, fleet.getWorkers());
         checkpoints.removeJob(job);
         dispatcher.removeJob(job);
+        prefetcher.removeJob(job);
         divisions.removeJob(job);
         verifier.removeJob(job);
         if (hasStarted) {
@@ -460,9 +464,11 @@ public final class ClusterScheduler implements Scheduler {
         attempts.updateBlockedAttempts();
         locations.publishDeltas();
         boolean hasBacklog = gapDispatcher.leaseGaps(runningJobs);
+        prefetcher.leaseHintedTasks(runningJobs);
         hasBacklog |= dispatcher.dispatchTasks(runningJobs);
         splitter.requestSplits(runningJobs, hasBacklog);
         speculator.launchDuplicates(runningJobs, planner.getUnannouncedRate());
+        prefetcher.sendHints(runningJobs, hasBacklog);
         checkpoints.startTransfers(activeJobs);
         replicator.startCopies();
         locations.releaseUnreadStages();

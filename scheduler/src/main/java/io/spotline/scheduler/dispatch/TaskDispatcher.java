@@ -24,7 +24,7 @@ public final class TaskDispatcher {
     private static final double DRAIN_SAFETY_FACTOR = 2;
 
     /** Workers whose disks are this full get tasks only if all candidates are. */
-    private static final double FULL_DISK_FRACTION = 0.9;
+    static final double FULL_DISK_FRACTION = 0.9;
 
     private static final int MAX_FULL_WORKER_SKIPS = 16;
 

@@ -52,15 +52,18 @@ public final class LocationPublisher {
     }
 
     public void subscribeToInputs(WorkerState worker, Task task) {
-        for (StageRun input : task.stage.inputEdges.listProducers(task)) {
-            Subscription subscription =
-                    subscriptionsByStage.computeIfAbsent(input, _ -> new Subscription());
-            if (subscription.subscribers.add(worker)) {
-                if (subscription.table == null) {
-                    subscription.table = createUpdate(input, input.partitions, true);
-                }
-                outbox.getMessage(worker).addLocations(subscription.table);
+        task.stage.inputEdges.listProducers(task).forEach(input -> subscribeToStage(worker, input));
+    }
+
+    /** {@code stage} must be completed. */
+    public void subscribeToStage(WorkerState worker, StageRun stage) {
+        Subscription subscription =
+                subscriptionsByStage.computeIfAbsent(stage, _ -> new Subscription());
+        if (subscription.subscribers.add(worker)) {
+            if (subscription.table == null) {
+                subscription.table = createUpdate(stage, stage.partitions, true);
             }
+            outbox.getMessage(worker).addLocations(subscription.table);
         }
     }
 
@@ -144,7 +147,7 @@ public final class LocationPublisher {
         }
     }
 
-    private static StageKey createKey(StageRun stage) {
+    public static StageKey createKey(StageRun stage) {
         return StageKey.newBuilder().setJobId(stage.job.id).setStageIndex(stage.index).build();
     }
 
@@ -163,6 +166,24 @@ public final class LocationPublisher {
             }
             update.addPrimaryHolders(addPeer(update, peerNumbers, partition.primaryHolder));
             update.addAlternateHolders(addPeer(update, peerNumbers, partition.alternateHolder));
+        }
+        return update.build();
+    }
+
+    /** Returns rows for {@code results} of an incomplete stage. No deltas follow them. */
+    public static LocationUpdate describeResults(StageRun stage, List<Partition> results) {
+        LocationUpdate.Builder update =
+                LocationUpdate.newBuilder()
+                        .setStage(createKey(stage))
+                        .setPartitionCount(stage.partitions.size());
+        Map<WorkerState, Integer> peerNumbers = new HashMap<>();
+        for (Partition partition : results) {
+            WorkerState primary = chooseHolder(partition, null, null);
+            update.addPartitionIndexes(partition.index)
+                    .addDigests(partition.digest)
+                    .addPrimaryHolders(addPeer(update, peerNumbers, primary))
+                    .addAlternateHolders(
+                            addPeer(update, peerNumbers, chooseHolder(partition, null, primary)));
         }
         return update.build();
     }

@@ -24,7 +24,7 @@ class ReachabilityTest {
     void namesOtherWorkersAsForwarders() {
         cluster.reportEvent(1, WorkerEvent.newBuilder().setNeedsForwarders(true));
 
-        assertThat(cluster.lastMessagesByWorkerId.get(1L).getForwardersList())
+        assertThat(cluster.messagesByWorkerId.get(1L).getLast().getForwardersList())
                 .extracting(Peer::getWorkerId)
                 .containsExactlyInAnyOrder(2L, 3L);
     }

@@ -64,7 +64,7 @@ final class ScriptedCluster {
     final List<SplitRequest> splitRequests = new ArrayList<>();
     final List<AttemptPieces> attemptPieces = new ArrayList<>();
     DivisionKind division = DivisionKind.DIVISION_KIND_NONE;
-    final Map<Long, LeaderMessage> lastMessagesByWorkerId = new LinkedHashMap<>();
+    final Map<Long, List<LeaderMessage>> messagesByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
     long partitionBytes = 1000;
@@ -260,7 +260,9 @@ final class ScriptedCluster {
                             lease ->
                                     message.getCancelledAttemptIdsList()
                                             .contains(lease.task().getAttemptId()));
-                    lastMessagesByWorkerId.put(workerId, message);
+                    messagesByWorkerId
+                            .computeIfAbsent(workerId, _ -> new ArrayList<>())
+                            .add(message);
                     locationUpdates.addAll(message.getLocationsList());
                     splitRequests.addAll(message.getSplitsList());
                     attemptPieces.addAll(message.getAttemptPiecesList());

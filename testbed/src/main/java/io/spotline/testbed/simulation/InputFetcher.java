@@ -37,7 +37,9 @@ final class InputFetcher {
         for (int inputIndex = 0; inputIndex < attempt.spec.getInputsCount(); inputIndex++) {
             if (needsHolders(attempt, inputIndex)) {
                 attempt.pendingFetchCount++;
-                startFetch(attempt, inputIndex, onCompletion);
+                if (!worker.prefetches.adoptPrefetch(attempt, inputIndex, onCompletion)) {
+                    startFetch(attempt, inputIndex, onCompletion);
+                }
             }
         }
         for (LocationUpdate extract : attempt.spec.getExtractsList()) {

@@ -10,6 +10,7 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +40,9 @@ final class SimulatedStage {
 
     /** Checkpoint objects, or the part files of a sink, by object id. */
     final Map<Long, PartitionContent> objects = new LinkedHashMap<>();
+
+    /** The holders of each set of partitions that prefetches have requested together. */
+    final Map<BitSet, ShuffleHolders> prefetchRounds = new LinkedHashMap<>();
 
     final Set<Long> corruptObjectIds = new HashSet<>();
 

@@ -29,6 +29,7 @@ final class SimulatedWorker {
     final WorkerMachine machine;
     final WorkerDisk disk;
     final WorkerInputs inputs;
+    final WorkerPrefetches prefetches;
     final TaskRunner tasks;
     final TransferRunner transfers;
 
@@ -57,6 +58,7 @@ final class SimulatedWorker {
         machine = new WorkerMachine(cluster, this);
         disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
+        prefetches = new WorkerPrefetches(cluster, this);
         tasks = new TaskRunner(cluster, this, warmupSeconds);
         transfers = new TransferRunner(cluster, this);
     }
@@ -221,6 +223,7 @@ final class SimulatedWorker {
         Connection newConnection = new Connection(this, cluster.clock, delaySeconds);
         connection = newConnection;
         unsentEvents.clear();
+        prefetches.dropPrefetches(_ -> true);
         Registration registration = createRegistration();
         newConnection.transmit(
                 () -> cluster.leader.receiveRegistration(newConnection, registration));
@@ -285,6 +288,11 @@ final class SimulatedWorker {
         }
         message.getSplitsList().forEach(tasks::splitRange);
         message.getAttemptPiecesList().forEach(tasks::fetchPieces);
+        message.getPartialLocationsList().forEach(prefetches::applyUpdate);
+        message.getPrefetchesList().forEach(prefetches::startPrefetch);
+        for (StageKey key : message.getDroppedPrefetchesList()) {
+            prefetches.dropPrefetches(cluster.getStage(key)::equals);
+        }
         for (StageKey key : message.getReleasedInputsList()) {
             inputs.releaseStages(cluster.getStage(key)::equals);
             tasks.checkLocationTables();
@@ -311,6 +319,7 @@ final class SimulatedWorker {
     private void endJobs(Predicate<SimulatedJob> jobFilter) {
         tasks.discardAttempts(jobFilter);
         transfers.discardTransfers(jobFilter);
+        prefetches.dropPrefetches(stage -> jobFilter.test(stage.job));
         inputs.releaseStages(stage -> jobFilter.test(stage.job));
         disk.removeReplicas(jobFilter);
         startedJobs.removeIf(jobFilter);

@@ -92,6 +92,7 @@ public record StageProfile(
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
                         .setOutputKind(outputKind)
+                        .setRoundsTaskCount(true)
                         .setDivision(division.kind());
         if (isSink()) {
             stage.setOutputName(name).setFileSuffix(".tsv");

@@ -27,6 +27,10 @@ final class WorkerInputs {
         this.worker = worker;
     }
 
+    boolean hasTable(SimulatedStage stage) {
+        return tables.containsKey(stage);
+    }
+
     LocationTable getTable(SimulatedStage stage) {
         LocationTable table = tables.get(stage);
         if (table == null) {

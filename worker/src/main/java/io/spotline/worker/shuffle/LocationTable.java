@@ -5,6 +5,7 @@ import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.worker.disk.PartitionId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ public final class LocationTable {
     private final StageKey stage;
     private final List<InputFetch> activeFetches = new ArrayList<>();
     private long[] digests = {};
+
+    /** The partitions whose digest is known. Looking one up by another digest would delete it. */
+    private final BitSet knownIndexes = new BitSet();
+
+    private int digestRevision;
+    private boolean hasFullTable;
 
     // In a table of pieces: their ids, and the index of their task.
     private List<Long> pieceIds = List.of();
@@ -35,25 +42,45 @@ public final class LocationTable {
         return table;
     }
 
-    /** Applies a full table or a delta. Call {@link #resumeFetches} after a batch of updates. */
+    /** Applies any kind of update. Call {@link #resumeFetches} after a batch of them. */
     public void applyUpdate(LocationUpdate update) {
-        boolean isFull = update.getDigestsCount() > 0;
-        if (isFull) {
-            digests = new long[update.getDigestsCount()];
-            primaryHolders = new Peer[digests.length];
-            alternateHolders = new Peer[digests.length];
-            for (int index = 0; index < digests.length; index++) {
-                digests[index] = update.getDigests(index);
-            }
+        boolean isFull = update.getDigestsCount() > 0 && update.getPartitionCount() == 0;
+        int partitionCount = isFull ? update.getDigestsCount() : update.getPartitionCount();
+        if (partitionCount > 0 && partitionCount != digests.length) {
+            digestRevision += knownIndexes.isEmpty() ? 0 : 1;
+            knownIndexes.clear();
+            digests = new long[partitionCount];
+            primaryHolders = new Peer[partitionCount];
+            alternateHolders = new Peer[partitionCount];
         }
-        for (int index = 0; index < update.getPrimaryHoldersCount(); index++) {
-            int partitionIndex = isFull ? index : update.getPartitionIndexes(index);
+        hasFullTable |= isFull;
+        for (int row = 0; row < update.getPrimaryHoldersCount(); row++) {
+            int partitionIndex = isFull ? row : update.getPartitionIndexes(row);
+            if (partitionCount > 0) {
+                if (hasPartition(partitionIndex)
+                        && digests[partitionIndex] != update.getDigests(row)) {
+                    digestRevision++;
+                }
+                digests[partitionIndex] = update.getDigests(row);
+                knownIndexes.set(partitionIndex);
+            }
             if (hasPartition(partitionIndex)) {
-                primaryHolders[partitionIndex] = getPeer(update, update.getPrimaryHolders(index));
-                alternateHolders[partitionIndex] =
-                        getPeer(update, update.getAlternateHolders(index));
+                primaryHolders[partitionIndex] = getPeer(update, update.getPrimaryHolders(row));
+                alternateHolders[partitionIndex] = getPeer(update, update.getAlternateHolders(row));
             }
         }
+    }
+
+    /** Returns a number that changes whenever a known digest does. */
+    public int getDigestRevision() {
+        return digestRevision;
+    }
+
+    /**
+     * Returns whether the leader has sent all committed digests, and so will release this table.
+     */
+    public boolean hasFullTable() {
+        return hasFullTable;
     }
 
     private static @Nullable Peer getPeer(LocationUpdate update, int holderNumber) {
@@ -82,7 +109,7 @@ public final class LocationTable {
     }
 
     boolean hasPartition(int partitionIndex) {
-        return partitionIndex < digests.length;
+        return knownIndexes.get(partitionIndex);
     }
 
     PartitionId getId(int index) {

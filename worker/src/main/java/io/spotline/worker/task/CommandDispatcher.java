@@ -8,6 +8,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.Prefetch;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
@@ -85,6 +86,9 @@ public final class CommandDispatcher {
         if (message.getForwardersCount() > 0) {
             context.peers().setForwarders(message.getForwardersList());
         }
+        if (message.getPartialLocationsCount() > 0) {
+            applyLocations(message.getPartialLocationsList());
+        }
         if (message.getLocationsCount() > 0) {
             applyLocations(message.getLocationsList());
         }
@@ -110,12 +114,27 @@ public final class CommandDispatcher {
                                         pieces.getAttemptId(),
                                         attempt -> attempt.fetchPieces(pieces)));
         diskMonitor.startChecks();
-        for (StageKey stage : message.getReleasedInputsList()) {
-            WorkerJob job = jobsById.get(stage.getJobId());
-            if (job != null) {
-                job.releaseInput(stage.getStageIndex());
-            }
+        for (Prefetch hint : message.getPrefetchesList()) {
+            applyToJob(hint.getConsumer(), job -> job.startPrefetch(hint));
         }
+        for (StageKey stage : message.getDroppedPrefetchesList()) {
+            applyToJob(stage, job -> job.dropPrefetches(index -> index == stage.getStageIndex()));
+        }
+        for (StageKey stage : message.getReleasedInputsList()) {
+            applyToJob(stage, job -> job.releaseInput(stage.getStageIndex()));
+        }
+    }
+
+    private void applyToJob(StageKey stage, Consumer<WorkerJob> action) {
+        WorkerJob job = jobsById.get(stage.getJobId());
+        if (job != null) {
+            action.accept(job);
+        }
+    }
+
+    /** Call at a registration: the next leader need not know the digests that they have read. */
+    public void dropPrefetches() {
+        jobsById.values().forEach(job -> job.dropPrefetches(_ -> true));
     }
 
     /** A worker with a job loads that first. */

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Prefetch;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A job's code, location tables and shared inputs on this worker. Confined to the worker loop. */
@@ -41,6 +43,7 @@ final class WorkerJob {
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
+    private final Prefetches prefetches;
     private final Path jarFile;
     private final JobThreads threads;
     private final SourceReadCounter sourceReads;
@@ -56,6 +59,7 @@ final class WorkerJob {
     WorkerJob(TaskServices services, JobStart start) {
         this.services = services;
         this.start = start;
+        prefetches = new Prefetches(services.fetchContext());
         jarFile = services.fetchContext().directory().allocatePath("job", ".jar");
         threads = new JobThreads(services.getLoop(), new JobIdentity(jarFile));
         services.leaks().addRunningJob(start.getDefinition().getJobId());
@@ -180,7 +184,13 @@ final class WorkerJob {
         }
         LocationTable table = getTable(input.getStageIndex());
         if (!isShared(input)) {
-            return InputFetch.startFetch(services.fetchContext(), table, range, priority);
+            InputFetch prefetch =
+                    prefetches.takeFetch(task.getKey().getStageIndex(), inputIndex, range, table);
+            if (prefetch == null) {
+                return InputFetch.startFetch(services.fetchContext(), table, range, priority);
+            }
+            prefetch.raisePriority(priority);
+            return prefetch;
         }
         SharedInput key = new SharedInput(input.getStageIndex(), range);
         InputFetch fetch = sharedFetches.get(key);
@@ -193,6 +203,24 @@ final class WorkerJob {
         }
         fetch.raisePriority(priority);
         return fetch.retainFetch();
+    }
+
+    void startPrefetch(Prefetch hint) {
+        StageInput input =
+                getStage(hint.getConsumer().getStageIndex()).getInputs(hint.getInputIndex());
+        prefetches.startPrefetch(hint, getTable(input.getStageIndex()));
+    }
+
+    /** Also drops the tables that only those prefetches have used. */
+    void dropPrefetches(IntPredicate consumerFilter) {
+        prefetches.dropPrefetches(consumerFilter);
+        tablesByStage
+                .values()
+                .removeIf(
+                        table ->
+                                !table.hasFullTable()
+                                        && !table.hasActiveFetches()
+                                        && !prefetches.isTableInUse(table));
     }
 
     /** Returns a fetch of {@code buckets} of each of the {@code pieces} of {@code task}. */
@@ -245,6 +273,7 @@ final class WorkerJob {
         isEnded = true;
         sharedFetches.values().forEach(InputFetch::releaseFetch);
         sharedFetches.clear();
+        prefetches.dropPrefetches(_ -> true);
         loadCancellation.interruptThreads();
         threads.releaseThreads();
         services.leaks().addEndedJob(getDefinition().getJobId(), threads.getIdentity());
