@@ -19,12 +19,6 @@ public final class PartitionCounts {
         return Math.clamp(Math.min(inputBytes / MIN_TASK_BYTES, byBlockSize), 1, MAX_TASK_COUNT);
     }
 
-    /** Rounds to the nearest of 8 steps per doubling, which changes a count by at most 1/17. */
-    public static int roundTaskCount(int taskCount) {
-        int step = Math.max(1, Integer.highestOneBit(taskCount) / 8);
-        return (taskCount + step / 2) / step * step;
-    }
-
     /**
      * Returns the number of buckets for a shuffle written by {@code taskCount} tasks. It bounds the
      * consumer's task count, so it leaves room for output that is larger than the input.

@@ -94,11 +94,7 @@ public final class StageLayouts {
             return (int)
                     Math.min(narrowPartitionCount, Math.max(maxNarrowPartitionCount, countBySize));
         }
-        return Math.min(
-                stage.getRoundsTaskCount()
-                        ? PartitionCounts.roundTaskCount(countBySize)
-                        : countBySize,
-                findMinBucketCount(stage, inputs));
+        return Math.min(countBySize, findMinBucketCount(stage, inputs));
     }
 
     /**

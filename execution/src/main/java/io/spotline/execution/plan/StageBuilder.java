@@ -113,7 +113,7 @@ final class StageBuilder {
             stage.setDivision(division.getKind());
         }
         return new PlannedStage(
-                stage.setName(name).setOutputKind(kind).setRoundsTaskCount(true).addAllInputs(inputs).build(),
+                stage.setName(name).setOutputKind(kind).addAllInputs(inputs).build(),
                 reader,
                 List.copyOf(operators),
                 new PlannedStage.Step<>(outputNode.name, sideInputIndex, output),

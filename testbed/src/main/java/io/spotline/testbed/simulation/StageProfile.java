@@ -92,7 +92,6 @@ public record StageProfile(
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
                         .setOutputKind(outputKind)
-                        .setRoundsTaskCount(true)
                         .setDivision(division.kind());
         if (isSink()) {
             stage.setOutputName(name).setFileSuffix(".tsv");

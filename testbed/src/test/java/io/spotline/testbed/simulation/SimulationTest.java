@@ -198,9 +198,7 @@ class SimulationTest {
                         1, JobProfile.createFullSize(false), JobOptions.getDefaultInstance());
 
         assertThat(job.stages.get(1).partitions)
-                .hasSize(
-                        PartitionCounts.roundTaskCount(
-                                PartitionCounts.chooseTaskCount(7_500_000_000_000L)));
+                .hasSize(PartitionCounts.chooseTaskCount(7_500_000_000_000L));
         assertThat(
                         job.stages.stream()
                                 .flatMap(stage -> Arrays.stream(stage.partitions))
