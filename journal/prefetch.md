@@ -35,7 +35,7 @@ layout predictable earlier. *Busy* also gives hints to workers without an idle s
 Prefetching gains 2% to 3% where stages are short, and 0.1% at full size. The guess that the barrier is a large cost was wrong once
 tasks are divided: the tail leaves little idle time, and on one core a fetch costs CPU time whenever it runs.
 
-**Rounding was built and removed** (commit "Prefetch the next stage's input, with rounded task counts"). Its effect is between 1% slower
+**Rounding was built and removed** (commit "Prefetch the next stage's input, with rounded task counts"). With prefetching, its effect is between 1% slower
 and 0.5% faster, and it would change samples, `pipe` batches, floating-point sums and part files of most jobs. Without it, a large stage's
 layout is known only near its last results.
 

@@ -49,6 +49,9 @@ A holder's slices already came in one response of up to 1 MiB, and a worker's co
 primary holder has no request yet joins one to its second holder, up to four slices. With one partition per worker and two holders each,
 that asks 1 − 1/e of the holders, so 37% fewer (computed, not measured). Each reader starts at another partition, which keeps the load even.
 
+`FetchBenchmark 25000 false` took 0.82, 0.92 and 1.10 CPU-seconds per GB in its eighth round, against 1.2 in
+[an earlier measurement](shuffle-transport.md), so the bookkeeping has no visible cost. The runs were not paired.
+
 ## Not measured
 
 The gain of priorities needs a saturated link, which one machine does not have. The simulator does not model forwarding.

@@ -62,22 +62,27 @@ final class PrefetchPlan {
         this.stage = stage;
         this.locations = locations;
         this.outbox = outbox;
-        for (int index = 0; index < stage.inputs.size(); index++) {
+        for (int index = 0; index < stage.plan.getInputsCount(); index++) {
             if (isShuffle(index)) {
-                shuffleInputs.put(stage.inputs.get(index), new Input());
+                shuffleInputs.put(getProducer(index), new Input());
             }
         }
     }
 
-    /** A task with a narrow input belongs on the holder of that. */
+    /** A task with a narrow input belongs on its holder, and a conditional stage may never run. */
     static boolean canPrefetch(StageRun stage) {
         return !stage.isResolved()
+                && !stage.isUnused()
                 && stage.inputs.size() <= MAX_INPUT_COUNT
                 && !stage.inputEdges.hasNarrowEdge()
                 && !stage.job.submission.getDefinition().getVerifyDeterminism()
                 && stage.inputs.stream().allMatch(StageRun::isResolved)
                 && stage.plan.getInputsList().stream()
                         .anyMatch(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE);
+    }
+
+    private StageRun getProducer(int inputIndex) {
+        return stage.job.stages.get(stage.plan.getInputs(inputIndex).getStageIndex());
     }
 
     private boolean isShuffle(int inputIndex) {
@@ -126,7 +131,8 @@ final class PrefetchPlan {
     /** Takes each missing result to have {@code factor} times the mean size. */
     private List<InputShape> extrapolateShapes(double factor) {
         List<InputShape> extrapolated = new ArrayList<>();
-        for (StageRun input : stage.inputs) {
+        for (int index = 0; index < stage.plan.getInputsCount(); index++) {
+            StageRun input = getProducer(index);
             double missingCount = input.partitions.size() - input.results.count;
             double growth = factor * missingCount / Math.max(1, input.results.count);
             extrapolated.add(
@@ -212,7 +218,7 @@ final class PrefetchPlan {
                     StageLayouts.computeInputRanges(stage.plan, shapes, layout, hintCount++);
             for (int index = 0; index < ranges.size(); index++) {
                 if (isShuffle(index)) {
-                    StageRun producer = stage.inputs.get(index);
+                    StageRun producer = getProducer(index);
                     outbox.getMessage(worker)
                             .addPrefetches(
                                     Prefetch.newBuilder()
