@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +80,20 @@ public final class TaskDispatcher {
                 cursors.add(cursor);
             } else {
                 hasBacklog |= cursor.stage != null && cursor.blockedStageCount < MAX_BLOCKED_STAGES;
+                if (hasBacklog && isFleetFull()) {
+                    break;
+                }
             }
         }
         jobs.forEach(this::leaseBlockedRebuilds);
         return hasBacklog;
+    }
+
+    private boolean isFleetFull() {
+        NavigableSet<WorkerState> workers = fleet.getWorkersByLoad();
+        return fleet.getDrainingWorkers().isEmpty()
+                && (workers.isEmpty()
+                        || workers.first().load >= getCapacity(workers.first(), true));
     }
 
     /** Returns whether {@code worker} should outlive a task of {@code stage} that starts now. */
