@@ -42,7 +42,7 @@ public final class JobProgress {
                                         StageResolved.newBuilder().setStageIndex(stage.index)));
                 job.advancedStages.addAll(stage.consumers);
             } else if (!stage.progress.isResolutionProposed
-                    && stage.progress.pendingInputCount == 0) {
+                    && stage.progress.completedInputCount == stage.plan.getInputsCount()) {
                 stage.progress.isResolutionProposed = true;
                 StageLayout layout =
                         StageLayouts.chooseLayout(stage.plan, stage.inputEdges.createShapes());
@@ -75,7 +75,7 @@ public final class JobProgress {
     private static void markCompletionProposed(StageRun stage) {
         if (!stage.progress.isCompletionProposed) {
             stage.progress.isCompletionProposed = true;
-            stage.consumers.forEach(consumer -> consumer.progress.pendingInputCount--);
+            stage.consumers.forEach(consumer -> consumer.progress.completedInputCount++);
         }
     }
 

@@ -10,8 +10,8 @@ public final class StageProgress {
     public long startMicros;
     public long endMicros;
 
-    /** The number of input edges whose producer lacks {@link #isCompletionProposed}. */
-    public int pendingInputCount;
+    /** The number of input edges whose producer has {@link #isCompletionProposed}. */
+    public int completedInputCount;
 
     /** The number of output edges whose consumer is complete. */
     public int completedConsumerCount;

@@ -97,7 +97,6 @@ public final class StageRun {
         producer.outputEdges.add(inputEdges.addEdge(producer, kind));
         producer.consumers.add(this);
         inputs.add(producer);
-        progress.pendingInputCount++;
     }
 
     /** Creates the tasks and partitions of {@code layout}. All inputs must be complete. */
