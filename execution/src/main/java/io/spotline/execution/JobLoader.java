@@ -6,12 +6,12 @@ import io.spotline.execution.plan.PlannedJob;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import java.io.IOError;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.jar.JarFile;
 
 /** Runs {@link Job#define} and plans the resulting graph. */
 public final class JobLoader {
@@ -58,8 +58,6 @@ public final class JobLoader {
             throws InvalidJobException {
         JobClassLoader classLoader;
         try {
-            // A class loader would report an unreadable jar as a missing class.
-            new JarFile(jar.toFile()).close();
             classLoader = new JobClassLoader(jar);
         } catch (IOException exception) {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
@@ -90,7 +88,7 @@ public final class JobLoader {
             throw new InvalidJobException(
                     className + " must be a public class with a public no-argument constructor",
                     exception);
-        } catch (LinkageError error) {
+        } catch (LinkageError | IOError error) {
             throw new InvalidJobException("Cannot load " + className + ": " + error, error);
         }
     }

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import io.spotline.testsupport.FileFaults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +61,25 @@ class JobLoaderTest {
         assertRefusal(jar, Job.class.getName(), "public no-argument constructor");
         assertRefusal(
                 jar, VisibilityJob.class.getName(), "arguments are [] (at JobLoaderTest.java:");
+    }
+
+    @Test
+    void refusesResourceThatIsDamagedAfterTheJarWasOpened() throws IOException {
+        Path jar = directory.resolve("resources.jar");
+        byte[] content = new byte[10_000];
+        new Random(1).nextBytes(content);
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            output.putNextEntry(new JarEntry("table.bin"));
+            output.write(content);
+        }
+        JobClassLoader loader = new JobClassLoader(jar);
+        assertThat(loader.getResourceAsStream("table.bin")).hasBinaryContent(content);
+
+        FileFaults.flipBit(jar);
+
+        assertThatThrownBy(() -> loader.getResourceAsStream("table.bin"))
+                .hasMessageContaining("entry table.bin of " + jar + " is damaged");
+        loader.closeJar();
     }
 
     private static void assertRefusal(Path jar, String className, String expectedMessage) {

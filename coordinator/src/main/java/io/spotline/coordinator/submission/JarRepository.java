@@ -1,5 +1,7 @@
 package io.spotline.coordinator.submission;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
@@ -65,12 +67,30 @@ public final class JarRepository {
                         throw ErrorCode.BAD_JAR.createException(
                                 "the body has SHA-256 " + actualSha256 + "; expected " + sha256);
                     }
+                    verifyFile(file, sha256);
                     indexJar(sha256, file);
                     if (!containsJar(generation, sha256)) {
-                        store.putFile(layout.getJarUri(generation, sha256), file);
+                        uploadJar(layout.getJarUri(generation, sha256), file, sha256);
                     }
                     return sha256;
                 });
+    }
+
+    /** A damaged object must not stay, because no later upload would replace it. */
+    private void uploadJar(String uri, Path file, String sha256) throws IOException {
+        store.putFile(uri, file);
+        try {
+            verifyFile(file, sha256);
+        } catch (ZipException e) {
+            store.deleteVersion(store.headObject(uri));
+            throw e;
+        }
+    }
+
+    private static void verifyFile(Path file, String sha256) throws IOException {
+        if (!MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString().equals(sha256)) {
+            throw new ZipException(file + " is damaged: it does not have sha256=" + sha256);
+        }
     }
 
     @FunctionalInterface

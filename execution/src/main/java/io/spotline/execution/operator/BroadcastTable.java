@@ -22,6 +22,12 @@ interface BroadcastTable<V> {
     /** Returns the values of the builder's key in value order. */
     List<V> findValues(EntryBuilder key);
 
+    /** A table that tasks share. */
+    interface Shared<V> {
+        /** Returns a view that fails {@code task} if it finds damage. */
+        BroadcastTable<V> openView(TaskContext task);
+    }
+
     /**
      * Returns the table of the step's side input. A broadcast is on the heap if it fits half the
      * memory budget, and the rows of one task if they fit an eighth.
@@ -32,20 +38,23 @@ interface BroadcastTable<V> {
         long budgetBytes = task.getEnvironment().getMemoryBudgetBytes();
         if (!context.hasPartitionedTable()) {
             return context.getSharedTable(
-                    key, () -> buildTable(context, key, budgetBytes / 2, Arena::ofAuto));
+                            key, () -> buildTable(context, key, budgetBytes / 2, Arena::ofAuto))
+                    .openView(task);
         }
         return buildTable(
-                new OperatorContext(task, context.name(), context.sideInputIndex() + 1, null),
-                key,
-                budgetBytes / 8,
-                () -> {
-                    Arena arena = Arena.ofShared();
-                    task.registerResource(arena::close);
-                    return arena;
-                });
+                        new OperatorContext(
+                                task, context.name(), context.sideInputIndex() + 1, null),
+                        key,
+                        budgetBytes / 8,
+                        () -> {
+                            Arena arena = Arena.ofShared();
+                            task.registerResource(arena::close);
+                            return arena;
+                        })
+                .openView(task);
     }
 
-    private static <K, V> BroadcastTable<V> buildTable(
+    private static <K, V> Shared<V> buildTable(
             OperatorContext context,
             KeyDefinition<K, V> key,
             long maxHeapBytes,
@@ -68,7 +77,8 @@ interface BroadcastTable<V> {
                 });
         sorter.sortEntries();
         if (heapBytes[0] <= maxHeapBytes) {
-            return buildHeapTable(sorter, keyEncoder.getEntry(), codec);
+            BroadcastTable<V> table = buildHeapTable(sorter, keyEncoder.getEntry(), codec);
+            return _ -> table;
         }
         try {
             return new MappedTable<>(

@@ -3,6 +3,8 @@ package io.spotline.execution.operator;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.Bytes;
 import io.spotline.execution.codec.Codec;
@@ -11,6 +13,8 @@ import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.EntrySorter;
+import io.spotline.execution.task.BroadcastCache;
+import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -23,12 +27,19 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 
 /**
- * A table that is too large for the heap: sorted entries in one mapped file, and the prefix and end
- * offset of each in another. The files are deleted at once and live as long as the arena.
+ * A table that is too large for the heap: sorted entries in one mapped file, and the prefix, end
+ * offset and checksums of each in another. Every lookup verifies what it uses. The files are
+ * deleted at once and live as long as the arena.
  */
-final class MappedTable<V> implements BroadcastTable<V> {
+final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.Verified {
+    private static final int PREFIX_WORD = 0;
+    private static final int END_OFFSET_WORD = 1;
+    private static final int CHECKSUM_WORD = 2;
+    private static final int WORDS_PER_ENTRY = 3;
+    private static final Hasher64 INDEX_HASHER = Hashing.xxh3_64();
     private static final ValueLayout.OfLong INDEX_WORD =
             ValueLayout.JAVA_LONG.withOrder(BIG_ENDIAN);
 
@@ -37,16 +48,18 @@ final class MappedTable<V> implements BroadcastTable<V> {
     private final MemorySegment entries;
     private final MemorySegment index;
     private final long entryCount;
+    private volatile boolean isDamaged;
 
     MappedTable(
             TaskContext task, EntryLayout layout, EntrySorter sorter, Codec<V> codec, Arena arena)
             throws IOException {
         Path entryFile = task.createScratchFile();
         Path indexFile = task.createScratchFile();
+        long endOffset = 0;
+        long writtenCount = 0;
         try (DataOutputStream entryOutput = openFile(entryFile);
                 DataOutputStream indexOutput = openFile(indexFile)) {
             EntryCursor cursor = new EntryCursor(sorter.getGroup());
-            long endOffset = 0;
             while (sorter.nextGroup()) {
                 long prefix = sorter.getGroup().readPrefix();
                 cursor.rewindCursor();
@@ -56,6 +69,13 @@ final class MappedTable<V> implements BroadcastTable<V> {
                     endOffset += cursor.getEntryLength();
                     indexOutput.writeLong(prefix);
                     indexOutput.writeLong(endOffset);
+                    int entryChecksum =
+                            computeChecksum(
+                                    cursor.getData(),
+                                    cursor.getEntryOffset(),
+                                    cursor.getEntryLength());
+                    indexOutput.writeLong(combineChecksums(prefix, endOffset, entryChecksum));
+                    writtenCount++;
                 }
             }
         }
@@ -63,69 +83,143 @@ final class MappedTable<V> implements BroadcastTable<V> {
         this.codec = codec;
         this.entries = PartitionFile.mapFile(entryFile, arena);
         this.index = PartitionFile.mapFile(indexFile, arena);
-        this.entryCount = index.byteSize() / (2 * Long.BYTES);
+        this.entryCount = writtenCount;
         Files.delete(entryFile);
         Files.delete(indexFile);
+        if (entries.byteSize() != endOffset
+                || index.byteSize() != entryCount * WORDS_PER_ENTRY * Long.BYTES) {
+            throw new IOException(
+                    "the lookup table on disk is damaged: %s or %s is truncated"
+                            .formatted(entryFile, indexFile));
+        }
     }
 
     @Override
-    public List<V> findValues(EntryBuilder key) {
-        long prefix = key.getPrefix();
-        long startIndex = countSmallerPrefixes(prefix);
-        if (startIndex == entryCount || getPrefix(startIndex) != prefix) {
-            return List.of();
-        }
-        long endIndex = prefix == Long.MAX_VALUE ? entryCount : countSmallerPrefixes(prefix + 1);
-        while (startIndex < endIndex && !key.hasKeyOf(copyEntry(startIndex), 0)) {
-            startIndex++;
-        }
-        while (startIndex < endIndex && !key.hasKeyOf(copyEntry(endIndex - 1), 0)) {
-            endIndex--;
-        }
-        return createValueList(startIndex, Math.toIntExact(endIndex - startIndex));
+    public BroadcastTable<V> openView(TaskContext task) {
+        return new View(task);
     }
 
-    private List<V> createValueList(long startIndex, int valueCount) {
-        return new AbstractList<>() {
-            @Override
-            public V get(int valueIndex) {
-                byte[] entry = copyEntry(startIndex + Objects.checkIndex(valueIndex, valueCount));
-                ByteReader reader = new ByteReader();
-                reader.setSource(entry, layout.findValue(entry, 0));
-                return codec.decode(reader);
+    @Override
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    private final class View implements BroadcastTable<V> {
+        private final TaskContext task;
+
+        View(TaskContext task) {
+            this.task = task;
+        }
+
+        @Override
+        public List<V> findValues(EntryBuilder key) {
+            long prefix = key.getPrefix();
+            long startIndex = countSmallerPrefixes(prefix);
+            if (startIndex == entryCount || readWord(startIndex, PREFIX_WORD) != prefix) {
+                return List.of();
             }
-
-            @Override
-            public int size() {
-                return valueCount;
+            long endIndex =
+                    prefix == Long.MAX_VALUE ? entryCount : countSmallerPrefixes(prefix + 1);
+            while (startIndex < endIndex && !key.hasKeyOf(copyEntry(startIndex), 0)) {
+                startIndex++;
             }
-        };
-    }
+            while (startIndex < endIndex && !key.hasKeyOf(copyEntry(endIndex - 1), 0)) {
+                endIndex--;
+            }
+            return createValueList(startIndex, Math.toIntExact(endIndex - startIndex));
+        }
 
-    private long countSmallerPrefixes(long prefix) {
-        long lowIndex = 0;
-        long highIndex = entryCount;
-        while (lowIndex < highIndex) {
-            long middleIndex = (lowIndex + highIndex) >>> 1;
-            if (getPrefix(middleIndex) < prefix) {
-                lowIndex = middleIndex + 1;
-            } else {
-                highIndex = middleIndex;
+        private List<V> createValueList(long startIndex, int valueCount) {
+            return new AbstractList<>() {
+                @Override
+                public V get(int valueIndex) {
+                    byte[] entry =
+                            copyEntry(startIndex + Objects.checkIndex(valueIndex, valueCount));
+                    ByteReader reader = new ByteReader();
+                    reader.setSource(entry, layout.findValue(entry, 0));
+                    return codec.decode(reader);
+                }
+
+                @Override
+                public int size() {
+                    return valueCount;
+                }
+            };
+        }
+
+        private long countSmallerPrefixes(long prefix) {
+            long lowIndex = 0;
+            long highIndex = entryCount;
+            while (lowIndex < highIndex) {
+                long middleIndex = (lowIndex + highIndex) >>> 1;
+                if (readWord(middleIndex, PREFIX_WORD) < prefix) {
+                    lowIndex = middleIndex + 1;
+                } else {
+                    highIndex = middleIndex;
+                }
+            }
+            // Both neighbors of the result were compared. If they are intact, the result is right.
+            if (lowIndex > 0) {
+                verifyIndexRecord(lowIndex - 1);
+            }
+            if (lowIndex < entryCount) {
+                verifyIndexRecord(lowIndex);
+            }
+            return lowIndex;
+        }
+
+        private void verifyIndexRecord(long entryIndex) {
+            long checksums = readWord(entryIndex, CHECKSUM_WORD);
+            if (checksums
+                    != combineChecksums(
+                            readWord(entryIndex, PREFIX_WORD),
+                            readWord(entryIndex, END_OFFSET_WORD),
+                            (int) (checksums >>> Integer.SIZE))) {
+                throw recordDamage(entryIndex);
             }
         }
-        return lowIndex;
+
+        private byte[] copyEntry(long entryIndex) {
+            verifyIndexRecord(entryIndex);
+            long offset = 0;
+            if (entryIndex > 0) {
+                verifyIndexRecord(entryIndex - 1);
+                offset = readWord(entryIndex - 1, END_OFFSET_WORD);
+            }
+            int length = (int) (readWord(entryIndex, END_OFFSET_WORD) - offset);
+            byte[] entry = new byte[length + Bytes.PADDING_BYTES];
+            MemorySegment.copy(entries, JAVA_BYTE, offset, entry, 0, length);
+            if (computeChecksum(entry, 0, length)
+                    != (int) (readWord(entryIndex, CHECKSUM_WORD) >>> Integer.SIZE)) {
+                throw recordDamage(entryIndex);
+            }
+            return entry;
+        }
+
+        /** The task fails even if the job's function catches the exception. */
+        private TaskAbortException recordDamage(long entryIndex) {
+            isDamaged = true;
+            return task.recordIoFailure(
+                    new IOException(
+                            "the lookup table on disk is damaged: entryIndex=%d has an incorrect checksum"
+                                    .formatted(entryIndex)));
+        }
     }
 
-    private long getPrefix(long entryIndex) {
-        return index.getAtIndex(INDEX_WORD, 2 * entryIndex);
+    private long readWord(long entryIndex, int wordIndex) {
+        return index.getAtIndex(INDEX_WORD, WORDS_PER_ENTRY * entryIndex + wordIndex);
     }
 
-    private byte[] copyEntry(long entryIndex) {
-        long offset = entryIndex == 0 ? 0 : index.getAtIndex(INDEX_WORD, 2 * entryIndex - 1);
-        int length = (int) (index.getAtIndex(INDEX_WORD, 2 * entryIndex + 1) - offset);
-        byte[] entry = new byte[length + Bytes.PADDING_BYTES];
-        MemorySegment.copy(entries, JAVA_BYTE, offset, entry, 0, length);
-        return entry;
+    private static int computeChecksum(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the entry's checksum in the high half, and the index record's in the low half. */
+    private static long combineChecksums(long prefix, long endOffset, int entryChecksum) {
+        long indexHash = INDEX_HASHER.hashLongLongLongToLong(prefix, endOffset, entryChecksum);
+        return (long) entryChecksum << Integer.SIZE | indexHash >>> Integer.SIZE;
     }
 
     private static DataOutputStream openFile(Path file) throws IOException {

@@ -2,6 +2,7 @@ package io.spotline.execution.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileInputStream;
@@ -20,7 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a command, as the pipeline {@code cat | command | cat >outputFile}. A {@link
+ * One run of a command, as the pipeline {@code cat | command | cat}, whose output a thread appends
+ * to {@code outputFile}, so that every byte has a checksum before it reaches the disk. A {@link
  * CommandFailedException} is the command's own failure; an {@link IOException} is a cancellation or
  * a fault of the machine.
  *
@@ -45,7 +47,7 @@ final class CommandProcess implements Closeable {
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
     private final List<String> arguments;
-    private final Path outputFile;
+    private final ChecksummedFile outputFile;
     private final Path errorFile;
     private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
@@ -54,12 +56,14 @@ final class CommandProcess implements Closeable {
     private final Process process;
     private final Process outputCopier;
     private final OutputStream input;
+    private final Thread outputWriter;
     private final FutureTask<@Nullable Void> outcome;
+    private volatile @Nullable Throwable outputFailure;
 
     CommandProcess(
             List<String> arguments,
             Path workingDirectory,
-            Path outputFile,
+            ChecksummedFile outputFile,
             Path errorFile,
             Duration idleOutputTimeout,
             BooleanSupplier isCancelled)
@@ -84,8 +88,7 @@ final class CommandProcess implements Closeable {
                             List.of(
                                     new ProcessBuilder(COPY_PROGRAM),
                                     builder,
-                                    new ProcessBuilder(COPY_PROGRAM)
-                                            .redirectOutput(outputFile.toFile())));
+                                    new ProcessBuilder(COPY_PROGRAM)));
         } catch (IOException exception) {
             sentinel.destroyForcibly();
             throw new CommandFailedException(
@@ -103,6 +106,8 @@ final class CommandProcess implements Closeable {
             close();
             throw exception;
         }
+        this.outputWriter =
+                Thread.ofPlatform().daemon().name("pipe-output").start(this::writeOutput);
         this.outcome =
                 new FutureTask<>(
                         () -> {
@@ -146,6 +151,16 @@ final class CommandProcess implements Closeable {
         listChildren().forEach(Process::destroyForcibly);
     }
 
+    private void writeOutput() {
+        try {
+            outputFile.appendStream(outputCopier.getInputStream());
+        } catch (Throwable failure) {
+            // Recorded first, because the command then fails with a broken pipe.
+            outputFailure = failure;
+            outputCopier.destroyForcibly();
+        }
+    }
+
     private void waitForSuccess() throws IOException {
         try {
             outcome.get();
@@ -187,6 +202,12 @@ final class CommandProcess implements Closeable {
                     "command %s was interrupted by signal %d to the worker's processes"
                             .formatted(arguments, sentinel.exitValue() - SIGNAL_STATUS_BASE));
         }
+        if (outputFailure != null) {
+            throw new IOException(
+                    "copying the output of command %s failed: %s"
+                            .formatted(arguments, outputFailure),
+                    outputFailure);
+        }
         checkCopier(outputCopier, "output");
         if (failure != null) {
             throw createFailure(failure);
@@ -204,12 +225,12 @@ final class CommandProcess implements Closeable {
     }
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
-    private boolean waitForEndOfOutput() throws IOException, InterruptedException {
+    private boolean waitForEndOfOutput() throws InterruptedIOException, InterruptedException {
         long outputBytes = 0;
         long lastOutputNanos = System.nanoTime();
-        while (!outputCopier.waitFor(POLL_INTERVAL)) {
+        while (!outputWriter.join(POLL_INTERVAL) || !outputCopier.waitFor(POLL_INTERVAL)) {
             checkCancellation();
-            long currentBytes = Files.size(outputFile);
+            long currentBytes = outputFile.getLength();
             if (currentBytes > outputBytes) {
                 outputBytes = currentBytes;
                 lastOutputNanos = System.nanoTime();

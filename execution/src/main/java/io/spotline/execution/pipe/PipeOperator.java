@@ -7,6 +7,7 @@ import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.sink.Utf8;
 import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import java.io.IOException;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the records of one task through a command, one process per batch. */
 public final class PipeOperator<T, R> extends Operator<T> {
-    private record Batch(CommandProcess process, Path outputFile) {}
+    private record Batch(
+            CommandProcess process,
+            ChecksummedFile outputFile,
+            SideFiles.@Nullable Links sideFiles) {}
 
     private final OperatorContext context;
     private final Command command;
@@ -102,11 +106,16 @@ public final class PipeOperator<T, R> extends Operator<T> {
         TaskEnvironment environment = context.task().getEnvironment();
         Path directory = Files.createTempDirectory(environment.getScratchDirectory(), "pipe");
         Path workingDirectory = Files.createDirectory(directory.resolve("work"));
-        if (!command.sideFileGlobs().isEmpty()) {
-            context.getSharedTable(SideFiles.class, () -> SideFiles.materializeFiles(context))
-                    .linkFiles(workingDirectory);
-        }
-        Path outputFile = directory.resolve("stdout");
+        SideFiles.Links sideFiles =
+                command.sideFileGlobs().isEmpty()
+                        ? null
+                        : context.getSharedTable(
+                                        SideFiles.class, () -> SideFiles.materializeFiles(context))
+                                .linkFiles(
+                                        workingDirectory,
+                                        Files.createDirectory(directory.resolve("links")));
+        ChecksummedFile outputFile =
+                new ChecksummedFile(Files.createFile(directory.resolve("stdout")));
         return new Batch(
                 new CommandProcess(
                         command.arguments(),
@@ -115,16 +124,25 @@ public final class PipeOperator<T, R> extends Operator<T> {
                         directory.resolve("stderr"),
                         CommandProcess.IDLE_OUTPUT_TIMEOUT,
                         environment::isCancelled),
-                outputFile);
+                outputFile,
+                sideFiles);
     }
 
     private void finishBatch(Batch finishedBatch) throws IOException {
         finishedBatch.process().finishProcess();
         finishedBatch.process().close();
+        verifySideFiles();
         batch = null;
         String description = "output of command " + command.arguments().getFirst();
         SourceReader.readFile(finishedBatch.outputFile(), description, outputFormat, output);
-        Files.delete(finishedBatch.outputFile());
+        Files.delete(finishedBatch.outputFile().getPath());
+    }
+
+    /** The command reads the files itself, so only a check after its exit covers what it read. */
+    private void verifySideFiles() throws IOException {
+        if (batch != null && batch.sideFiles() != null) {
+            batch.sideFiles().verifyFiles();
+        }
     }
 
     private void killCommand() {
@@ -135,6 +153,13 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     private TaskAbortException recordFailure(Throwable cause) {
         context.task().checkCancellation();
+        if (cause instanceof CommandFailedException) {
+            try {
+                verifySideFiles();
+            } catch (IOException damage) {
+                return context.task().recordIoFailure(damage);
+            }
+        }
         return cause instanceof IOException exception
                 ? context.task().recordIoFailure(exception)
                 : context.recordFailure(null, cause);

@@ -1,7 +1,5 @@
 package io.spotline.execution.pipe;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.operator.Operator;
@@ -9,8 +7,10 @@ import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.BroadcastCache;
+import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.InputSplit;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * One worker's copy of a command's side files. They travel as a broadcast dataset of {@link
  * Chunk}s, so they are pinned, checksummed and fetched from peers like any other data.
  */
-public final class SideFiles implements BroadcastCache.Releasable {
+public final class SideFiles implements BroadcastCache.Releasable, BroadcastCache.Verified {
     private static final Logger LOGGER = LoggerFactory.getLogger(SideFiles.class);
     private static final int CHUNK_BYTES = 256 << 10;
     private static final Set<String> INVALID_NAMES = Set.of("", ".", "..");
@@ -34,8 +35,33 @@ public final class SideFiles implements BroadcastCache.Releasable {
     /** A file is one or more consecutive chunks. */
     public record Chunk(String fileName, boolean isFirst, byte[] bytes) {}
 
+    /** One process's hard links, in a directory that the command does not change. */
+    final class Links {
+        private final Path linkDirectory;
+
+        private Links(Path linkDirectory) {
+            this.linkDirectory = linkDirectory;
+        }
+
+        /** Throws if a file is damaged; the next task then writes a new copy. */
+        void verifyFiles() throws IOException {
+            try {
+                for (Map.Entry<String, ChecksummedFile> file : filesByName.entrySet()) {
+                    file.getValue().verifyLink(linkDirectory.resolve(file.getKey()));
+                }
+            } catch (IOException exception) {
+                // An interrupt closes the channel, and says nothing about the file.
+                if (!Thread.currentThread().isInterrupted()) {
+                    isDamaged = true;
+                }
+                throw exception;
+            }
+        }
+    }
+
     private final Path directory;
-    private final Map<String, Path> filesByName = new LinkedHashMap<>();
+    private final Map<String, ChecksummedFile> filesByName = new LinkedHashMap<>();
+    private volatile boolean isDamaged;
 
     private SideFiles(Path directory) {
         this.directory = directory;
@@ -92,20 +118,27 @@ public final class SideFiles implements BroadcastCache.Releasable {
         }
     }
 
-    /** Adds hard links, which outlive {@link #releaseResources}, to {@code workingDirectory}. */
-    void linkFiles(Path workingDirectory) throws IOException {
-        for (Map.Entry<String, Path> file : filesByName.entrySet()) {
-            Files.setPosixFilePermissions(
-                    file.getValue(), PosixFilePermissions.fromString("r-x------"));
-            Files.createLink(workingDirectory.resolve(file.getKey()), file.getValue());
+    /** Adds hard links, which outlive {@link #releaseResources}, to both directories. */
+    Links linkFiles(Path workingDirectory, Path linkDirectory) throws IOException {
+        for (Map.Entry<String, ChecksummedFile> file : filesByName.entrySet()) {
+            Path path = file.getValue().getPath();
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("r-x------"));
+            Files.createLink(workingDirectory.resolve(file.getKey()), path);
+            Files.createLink(linkDirectory.resolve(file.getKey()), path);
         }
+        return new Links(linkDirectory);
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return isDamaged;
     }
 
     @Override
     public void releaseResources() {
         try {
-            for (Path file : filesByName.values()) {
-                Files.deleteIfExists(file);
+            for (ChecksummedFile file : filesByName.values()) {
+                Files.deleteIfExists(file.getPath());
             }
             Files.deleteIfExists(directory);
         } catch (IOException exception) {
@@ -119,10 +152,10 @@ public final class SideFiles implements BroadcastCache.Releasable {
             throw new MalformedRecordException(
                     "side file name \"" + name + "\" is invalid or occurs twice");
         }
-        Path file = directory.resolve(name);
         if (chunk.isFirst()) {
-            filesByName.put(name, Files.createFile(file));
+            filesByName.put(name, new ChecksummedFile(Files.createFile(directory.resolve(name))));
         }
-        Files.write(file, chunk.bytes(), APPEND);
+        Objects.requireNonNull(filesByName.get(name))
+                .appendStream(new ByteArrayInputStream(chunk.bytes()));
     }
 }

@@ -5,13 +5,12 @@ import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +49,10 @@ public final class SourceReader {
 
     /** Like {@link #readSplit}, for a whole local file that errors call {@code description}. */
     public static <T> void readFile(
-            Path file, String description, InputFormat<T> format, Emitter<T> output)
+            ChecksummedFile file, String description, InputFormat<T> format, Emitter<T> output)
             throws IOException {
-        InputSplit split = createWholeSplit(description, Files.size(file));
-        TrackingOpener opener = new TrackingOpener((_, _) -> Files.newInputStream(file));
+        InputSplit split = createWholeSplit(description, file.getLength());
+        TrackingOpener opener = new TrackingOpener((_, _) -> file.openStream());
         readRecords(
                 new ObjectSplit(split, null, opener, /* memoryBudgetBytes= */ 0), format, output);
     }

@@ -13,6 +13,12 @@ public final class BroadcastCache {
         void releaseResources();
     }
 
+    /** A table on disk, whose readers verify it. */
+    public interface Verified {
+        /** Returns whether a reader has found damage, so that the table must be built again. */
+        boolean isDamaged();
+    }
+
     private record TableKey(int stageIndex, Object definition) {}
 
     private static final class Slot {
@@ -31,6 +37,12 @@ public final class BroadcastCache {
         Slot slot = slots.computeIfAbsent(new TableKey(stageIndex, definition), _ -> new Slot());
         slot.lock.lock();
         try {
+            if (slot.table instanceof Verified table && table.isDamaged()) {
+                slot.table = null;
+                if (table instanceof Releasable releasable) {
+                    releasable.releaseResources();
+                }
+            }
             if (slot.table == null) {
                 slot.table = buildTable.get();
             }

@@ -11,6 +11,7 @@ import io.spotline.api.OutputOptions;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.TsvFormat;
+import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.protocol.message.FailureKind;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -191,6 +192,40 @@ class PipeTest {
         }
     }
 
+    /** The script waits until its output is on disk, and then damages it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "printf X 1<>../stdout",
+                "printf '\\377' 1<>../stdout",
+                "truncate -s 2 ../stdout"
+            })
+    void reportsDamagedOutputFileAsFaultOfWorker(String damageScript) {
+        String script = "cat; until grep -q b ../stdout; do sleep 0.01; done; " + damageScript;
+
+        TaskFailedException failure =
+                catchThrowableOfType(
+                        TaskFailedException.class,
+                        () -> runPipe("a\nb\n", Command.create("sh", "-c", script)));
+
+        assertThat(failure).hasMessageContaining("stdout is damaged");
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsDamagedSideFileAsFaultOfWorker(int exitStatus) throws Exception {
+        Path sideFile = Files.writeString(directory.resolve("index"), "intact");
+        String script = "chmod u+w index; printf X 1<>index; cat - index; exit " + exitStatus;
+        Command command = Command.create("sh", "-c", script).withSideFiles(sideFile.toString());
+
+        TaskFailedException failure =
+                catchThrowableOfType(TaskFailedException.class, () -> runPipe("a\n", command));
+
+        assertThat(failure).hasMessageContaining("index is damaged");
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
+    }
+
     @Test
     void namesProgramThatIsNotInstalled() {
         assertThatThrownBy(() -> runPipe("a\n", Command.create("no-such-program")))
@@ -242,10 +277,12 @@ class PipeTest {
     private CommandProcess startScript(
             String script, Duration idleOutputTimeout, AtomicBoolean isCancelled)
             throws IOException {
+        Path outputFile = directory.resolve("stdout");
         return new CommandProcess(
                 List.of("sh", "-c", script),
                 directory,
-                directory.resolve("stdout"),
+                new ChecksummedFile(
+                        Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),
                 directory.resolve("stderr"),
                 idleOutputTimeout,
                 isCancelled::get);

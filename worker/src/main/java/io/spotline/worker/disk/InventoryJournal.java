@@ -3,6 +3,9 @@ package io.spotline.worker.disk;
 import io.spotline.protocol.message.InventoryChange;
 import io.spotline.protocol.message.InventoryFile;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +17,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +45,15 @@ final class InventoryJournal {
         this.inventory = inventory;
     }
 
-    /** Returns the files of the journal in {@code directory}, without a truncated last entry. */
+    /**
+     * Returns the files of the journal in {@code directory}, up to the first truncated or damaged
+     * entry.
+     */
     static Collection<InventoryFile> readFiles(Path directory) {
         Map<Long, InventoryFile> filesById = new LinkedHashMap<>();
         try (InputStream input =
                 new BufferedInputStream(Files.newInputStream(directory.resolve(FILE_NAME)))) {
-            for (InventoryChange change;
-                    (change = InventoryChange.parseDelimitedFrom(input)) != null; ) {
+            for (InventoryChange change; (change = readEntry(input)) != null; ) {
                 change.getAddedFilesList().forEach(file -> filesById.put(file.getFileId(), file));
                 change.getRemovedFileIdsList().forEach(filesById::remove);
             }
@@ -55,6 +63,27 @@ final class InventoryJournal {
             LOG.warn("The journal in {} is incomplete: {}", directory, e.toString());
         }
         return filesById.values();
+    }
+
+    /** Returns null at the end of the journal. */
+    private static @Nullable InventoryChange readEntry(InputStream input) throws IOException {
+        CRC32C checksum = new CRC32C();
+        InventoryChange change =
+                InventoryChange.parseDelimitedFrom(new CheckedInputStream(input, checksum));
+        if (change != null && new DataInputStream(input).readInt() != (int) checksum.getValue()) {
+            throw new IOException("an entry has an incorrect checksum");
+        }
+        return change;
+    }
+
+    /** Writes the delimited message and its CRC32C with one system call. */
+    private static void writeEntry(InventoryChange.Builder change, OutputStream output)
+            throws IOException {
+        ByteArrayOutputStream entry = new ByteArrayOutputStream();
+        CRC32C checksum = new CRC32C();
+        change.build().writeDelimitedTo(new CheckedOutputStream(entry, checksum));
+        new DataOutputStream(entry).writeInt((int) checksum.getValue());
+        entry.writeTo(output);
     }
 
     void recordAddition(StoredPartition partition) {
@@ -86,7 +115,7 @@ final class InventoryJournal {
                     || (output == null && !hasFailed)) {
                 rewriteJournal();
             } else if (output != null) {
-                change.build().writeDelimitedTo(output);
+                writeEntry(change, output);
             }
         } catch (IOException e) {
             LOG.warn(
@@ -110,7 +139,7 @@ final class InventoryJournal {
         inventory.forEach(partition -> snapshot.addAddedFiles(describeFile(partition)));
         Path newFile = file.resolveSibling(FILE_NAME + ".new");
         output = new FileOutputStream(newFile.toFile());
-        snapshot.build().writeDelimitedTo(output);
+        writeEntry(snapshot, output);
         Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -26,6 +26,7 @@ final class JobInstaller {
     private static final Logger LOG = LoggerFactory.getLogger(JobInstaller.class);
     // Each silent peer costs a timeout.
     private static final int MAX_PEER_COUNT = 2;
+    private static final int MAX_DOWNLOAD_COUNT = 3;
 
     private final TaskServices services;
     private final JobStart start;
@@ -50,6 +51,9 @@ final class JobInstaller {
         try {
             return JobLoader.loadSubmittedJob(jarFile, start);
         } catch (InvalidJobException e) {
+            if (!hasExpectedHash()) {
+                throw new IOException(jarFile + " was damaged after its download", e);
+            }
             throw TaskFailures.createFailure(
                     FailureKind.FAILURE_KIND_FATAL, String.valueOf(e.getMessage()), e);
         }
@@ -83,19 +87,23 @@ final class JobInstaller {
     }
 
     private void downloadFromStore() throws IOException, TaskFailedException {
-        Files.deleteIfExists(jarFile);
-        services.store()
-                .callUntilAvailable(
-                        store -> {
-                            store.downloadContentAddressedFile(definition.getJarUri(), jarFile);
-                            return jarFile;
-                        });
-        if (!hasExpectedHash()) {
-            throw TaskFailures.createFailure(
-                    FailureKind.FAILURE_KIND_FATAL,
-                    "the jar %s does not have sha256=%s"
-                            .formatted(definition.getJarUri(), definition.getJarSha256()));
+        // Only a repeated mismatch shows that the store is at fault, and not the local disk.
+        for (int downloadIndex = 0; downloadIndex < MAX_DOWNLOAD_COUNT; downloadIndex++) {
+            Files.deleteIfExists(jarFile);
+            services.store()
+                    .callUntilAvailable(
+                            store -> {
+                                store.downloadContentAddressedFile(definition.getJarUri(), jarFile);
+                                return jarFile;
+                            });
+            if (hasExpectedHash()) {
+                return;
+            }
         }
+        throw TaskFailures.createFailure(
+                FailureKind.FAILURE_KIND_FATAL,
+                "the jar %s does not have sha256=%s"
+                        .formatted(definition.getJarUri(), definition.getJarSha256()));
     }
 
     private boolean hasExpectedHash() throws IOException {

@@ -1,0 +1,146 @@
+package io.spotline.execution.task;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/**
+ * A local file of plain bytes, with the CRC32C of each block in memory. It is written by one thread
+ * at a time, and then read by any number.
+ */
+public final class ChecksummedFile {
+    private static final int BLOCK_BYTES = 64 << 10;
+
+    private final Path path;
+    private final CRC32C lastBlockChecksum = new CRC32C();
+    private int[] blockChecksums = new int[1];
+    private volatile long length;
+
+    /** {@code path} must be an empty file. */
+    public ChecksummedFile(Path path) {
+        this.path = path;
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Returns the number of bytes appended so far. Any thread may call it. */
+    public long getLength() {
+        return length;
+    }
+
+    /** Appends the bytes of {@code source} until its end. */
+    public void appendStream(InputStream source) throws IOException {
+        byte[] buffer = new byte[BLOCK_BYTES];
+        try (OutputStream output = Files.newOutputStream(path, APPEND)) {
+            for (long offset = length; ; ) {
+                int blockIndex = Math.toIntExact(offset / BLOCK_BYTES);
+                int blockOffset = (int) (offset % BLOCK_BYTES);
+                int byteCount = source.read(buffer, 0, BLOCK_BYTES - blockOffset);
+                if (byteCount < 0) {
+                    return;
+                }
+                if (blockOffset == 0) {
+                    lastBlockChecksum.reset();
+                }
+                if (blockIndex == blockChecksums.length) {
+                    blockChecksums = Arrays.copyOf(blockChecksums, 2 * blockIndex);
+                }
+                lastBlockChecksum.update(buffer, 0, byteCount);
+                blockChecksums[blockIndex] = (int) lastBlockChecksum.getValue();
+                output.write(buffer, 0, byteCount);
+                offset += byteCount;
+                length = offset;
+            }
+        }
+    }
+
+    /** Returns a stream that throws {@link IOException} before it would return a damaged byte. */
+    public InputStream openStream() throws IOException {
+        return new VerifyingStream(path);
+    }
+
+    /** Throws unless {@code link}, a hard link to the file, has exactly the appended bytes. */
+    public void verifyLink(Path link) throws IOException {
+        try (VerifyingStream input = new VerifyingStream(link)) {
+            while (input.readBlock()) {}
+        }
+    }
+
+    private final class VerifyingStream extends InputStream {
+        private final Path file;
+        private final InputStream input;
+        private final byte[] block = new byte[(int) Math.min(BLOCK_BYTES, length)];
+        private int blockIndex;
+        private int blockLength;
+        private int blockOffset;
+
+        VerifyingStream(Path file) throws IOException {
+            long actualLength = Files.size(file);
+            if (actualLength != length) {
+                throw new IOException(
+                        "%s is damaged: length=%d, expected %d"
+                                .formatted(file, actualLength, length));
+            }
+            this.file = file;
+            this.input = Files.newInputStream(file);
+        }
+
+        /** Returns false at the end of the file. */
+        boolean readBlock() throws IOException {
+            long offset = (long) blockIndex * BLOCK_BYTES;
+            if (offset >= length) {
+                return false;
+            }
+            int expectedLength = (int) Math.min(BLOCK_BYTES, length - offset);
+            int actualLength = input.readNBytes(block, 0, expectedLength);
+            CRC32C checksum = new CRC32C();
+            checksum.update(block, 0, actualLength);
+            if (actualLength != expectedLength
+                    || (int) checksum.getValue() != blockChecksums[blockIndex]) {
+                throw new IOException(
+                        "%s is damaged: the block at offset=%d has an incorrect checksum"
+                                .formatted(file, offset));
+            }
+            blockIndex++;
+            blockLength = expectedLength;
+            blockOffset = 0;
+            return true;
+        }
+
+        @Override
+        public int read() throws IOException {
+            return blockOffset < blockLength || readBlock()
+                    ? Byte.toUnsignedInt(block[blockOffset++])
+                    : -1;
+        }
+
+        @Override
+        public int read(byte[] target, int targetOffset, int maxByteCount) throws IOException {
+            Objects.checkFromIndexSize(targetOffset, maxByteCount, target.length);
+            if (maxByteCount == 0) {
+                return 0;
+            }
+            if (blockOffset == blockLength && !readBlock()) {
+                return -1;
+            }
+            int byteCount = Math.min(maxByteCount, blockLength - blockOffset);
+            System.arraycopy(block, blockOffset, target, targetOffset, byteCount);
+            blockOffset += byteCount;
+            return byteCount;
+        }
+
+        @Override
+        public void close() throws IOException {
+            input.close();
+        }
+    }
+}
