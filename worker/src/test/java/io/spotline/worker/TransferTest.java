@@ -11,7 +11,6 @@ import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
-import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
@@ -116,27 +115,6 @@ class TransferTest extends TestCluster {
         Files.delete(getCheckpointFile(objectId));
         assertThat(restorePartition(objectId)).isEqualTo(TRANSFER_OUTCOME_SOURCE_INVALID);
         assertThat(target.listFiles(".partition")).isEmpty();
-    }
-
-    @Test
-    void smallerPartitionsOverwriteRecycledFiles() throws Exception {
-        copyPartition(partition, source, target);
-        for (Node node : List.of(source, target)) {
-            node.session()
-                    .sendMessage(
-                            LeaderMessage.newBuilder().addDeletedPartitions(partition.getKey()));
-            waitUntil(() -> node.listFiles(".free").size() == 1, () -> "no file was recycled");
-        }
-        List<String> lines = generateLines(2, 100);
-        PartitionInfo smaller = runSourceTask(source, 0, lines);
-        copyPartition(smaller, source, target);
-        for (Node node : List.of(source, target)) {
-            assertThat(node.listFiles(".free")).isEmpty();
-            assertThat(node.getPartitionFile()).hasSize(smaller.getStoredBytes());
-        }
-        sendTable(target, List.of(smaller), target.getPeer());
-        leaseTask(target, createSinkTask(1, 0, 1));
-        assertSameLines(awaitSinkLines(target), lines);
     }
 
     @Test

@@ -33,7 +33,7 @@ public final class PartitionWriter implements Closeable {
         }
         bucketOffsets = new long[bucketCount + 2];
         rawBytesByBucket = new long[bucketCount + 1];
-        // Overwriting the cached pages of a recycled file is much cheaper than allocating new ones.
+
         channel = FileChannel.open(file, CREATE, WRITE);
         blockWriter = new BlockWriter(channel, compression, TARGET_BLOCK_BYTES);
     }

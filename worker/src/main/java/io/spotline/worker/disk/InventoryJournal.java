@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lists the inventory's files for the JVM that replaces this one after a crash. File names do not
- * suffice: an unfinished file can be a recycled one, with another partition's valid content.
+ * suffice: a file can be unfinished, or deleted but still in use by a reader.
  */
 final class InventoryJournal {
     private static final Logger LOG = LoggerFactory.getLogger(InventoryJournal.class);

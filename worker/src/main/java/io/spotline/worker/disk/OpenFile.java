@@ -41,10 +41,7 @@ public final class OpenFile extends AbstractReferenceCounted {
     }
 
     MemorySegment mapRange(long offset, long length, Arena arena) throws IOException {
-        if (sharedFile != null) {
-            // The mapping outlives this descriptor and its reference.
-            sharedFile.preventRecycling();
-        }
+
         return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena);
     }
 

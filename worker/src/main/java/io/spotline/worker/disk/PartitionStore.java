@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,11 +48,10 @@ public final class PartitionStore implements AutoCloseable {
     private final Map<PartitionId, PartitionInfo> sinkParts = new HashMap<>();
     private final Set<Long> verifyingFileIds = ConcurrentHashMap.newKeySet();
     private final OpenFileCache openFiles = new OpenFileCache();
-    private final Map<PartitionId, Long> lastFileBytesByStage = new ConcurrentHashMap<>();
+
     private final AtomicLong usedBytes = new AtomicLong();
-    private final FileRecycler recycler;
+
     private final InventoryJournal journal;
-    private volatile long temporaryBytes;
 
     public PartitionStore(
             WorkerLoop loop, EventSink events, DataDirectory directory, long budgetBytes) {
@@ -62,21 +60,10 @@ public final class PartitionStore implements AutoCloseable {
         this.directory = directory;
         this.budgetBytes = budgetBytes;
         journal = new InventoryJournal(directory.getRoot(), partitions.values());
-        recycler =
-                new FileRecycler(
-                        loop, directory, () -> budgetBytes - usedBytes.get() - temporaryBytes);
     }
 
     public Path allocateFile(PartitionId id) {
         return directory.allocatePath(id.toString(), ".partition");
-    }
-
-    /**
-     * May put a recycled file at {@code file}, which the writer must overwrite and then truncate.
-     * Can block.
-     */
-    public void prepareFile(PartitionId id, Path file) {
-        recycler.reuseFile(file, lastFileBytesByStage.getOrDefault(getStageId(id), 0L));
     }
 
     public long getBudgetBytes() {
@@ -85,11 +72,6 @@ public final class PartitionStore implements AutoCloseable {
 
     public long getUsedBytes() {
         return usedBytes.get();
-    }
-
-    /** Sets the size of the spill files and unfinished files, to which recycled files give way. */
-    public void setTemporaryBytes(long temporaryBytes) {
-        this.temporaryBytes = temporaryBytes;
     }
 
     public List<PartitionInfo> listPartitions() {
@@ -124,8 +106,7 @@ public final class PartitionStore implements AutoCloseable {
      */
     public void addPartition(PartitionInfo info, long fileId, Path file) throws IOException {
         long storedBytes = info.getStoredBytes();
-        StoredPartition partition =
-                new StoredPartition(info, fileId, new SharedFile(file, storedBytes, recycler));
+        StoredPartition partition = new StoredPartition(info, fileId, new SharedFile(file));
         if (partitions.containsKey(partition.getId())) {
             deleteFiles(List.of(partition));
             return;
@@ -139,9 +120,6 @@ public final class PartitionStore implements AutoCloseable {
         usedBytes.addAndGet(storedBytes);
         partitions.put(partition.getId(), partition);
         journal.recordAddition(partition);
-        if (partition.getId().pieceId() == 0) {
-            lastFileBytesByStage.put(getStageId(partition.getId()), storedBytes);
-        }
     }
 
     /**
@@ -153,10 +131,6 @@ public final class PartitionStore implements AutoCloseable {
         PartitionInfo piece = info.toBuilder().setKey(task.toBuilder().setPieceId(pieceId)).build();
         addPartition(piece, pieceId, file);
         return piece;
-    }
-
-    private static PartitionId getStageId(PartitionId id) {
-        return new PartitionId(id.jobId(), id.stageIndex(), 0);
     }
 
     public void addSinkPart(PartitionInfo part) {
@@ -190,14 +164,8 @@ public final class PartitionStore implements AutoCloseable {
 
     public void deleteJob(long jobId) {
         sinkParts.keySet().removeIf(id -> id.jobId() == jobId);
-        lastFileBytesByStage.keySet().removeIf(id -> id.jobId() == jobId);
-        List<PartitionId> ids =
-                partitions.keySet().stream().filter(id -> id.jobId() == jobId).toList();
-        for (PartitionId id : ids) {
-            Objects.requireNonNull(partitions.get(id)).getFile().preventRecycling();
-        }
-        deletePartitions(ids);
-        loop.runBlocking(recycler::deleteAllFiles);
+
+        deletePartitions(partitions.keySet().stream().filter(id -> id.jobId() == jobId).toList());
     }
 
     private void deleteFiles(List<StoredPartition> deleted) {
@@ -337,7 +305,7 @@ public final class PartitionStore implements AutoCloseable {
     private void dropPartition(StoredPartition partition, String reason) {
         if (isInInventory(partition)) {
             LOG.warn("Dropping partition {}: {}", partition.getId(), reason);
-            partition.getFile().preventRecycling();
+
             deletePartitions(List.of(partition.getId()));
             events.reportEvent(
                     WorkerEvent.newBuilder().setCorruptPartition(partition.getInfo().getKey()));

@@ -68,7 +68,6 @@ final class DiskMonitor {
         abortedWriters.removeIf(FileWriter::isFinished);
         if (writers.isEmpty()) {
             isRunning = false;
-            partitions.setTemporaryBytes(0);
             return;
         }
         List<LongSupplier> probes = writers.stream().map(FileWriter::createSizeProbe).toList();
@@ -88,7 +87,6 @@ final class DiskMonitor {
                 usages.add(new Usage(writers.get(index), sizes[index]));
             }
         }
-        partitions.setTemporaryBytes(sumBytes(usages));
         usages.removeIf(usage -> abortedWriters.contains(usage.writer()));
         long freeBytes = Math.max(0, partitions.getBudgetBytes() - partitions.getUsedBytes());
         while (sumBytes(usages) > freeBytes) {

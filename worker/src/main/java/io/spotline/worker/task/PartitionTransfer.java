@@ -182,7 +182,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     }
 
     private long copyFromPeer(Path file) throws IOException {
-        partitions.prepareFile(id, file);
+
         return services.createDownloader()
                 .downloadPartition(transfer.getSource(), id, transfer.getDigest(), file);
     }

@@ -240,9 +240,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
             pieces.startTimer();
         }
         loop.postAction(this::reportStart);
-        if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK && isHead()) {
-            partitions.prepareFile(PartitionId.fromKey(spec.getKey()), outputFile);
-        }
         Outcome<PartitionInfo> outcome =
                 cancellation.runInterruptibly(
                         () ->

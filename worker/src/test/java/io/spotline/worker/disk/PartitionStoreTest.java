@@ -46,7 +46,6 @@ class PartitionStoreTest {
 
     private long writePartition(PartitionId id) throws IOException {
         Path file = store.allocateFile(id);
-        store.prepareFile(id, file);
         byte[] records = new byte[1 << 20];
         Arrays.fill(records, (byte) id.partitionIndex());
         try (PartitionWriter writer = new PartitionWriter(file, 1, Compression.NONE)) {
