@@ -48,7 +48,7 @@ final class SchedulerLoop {
     private final RecordAppender appender;
     private final RecordFeed feed;
     private final LeaderMessage invitation;
-    private final MessagePacer pacer = new MessagePacer();
+
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
     private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId =
             new HashMap<>();
@@ -104,9 +104,7 @@ final class SchedulerLoop {
                 for (SchedulerCommand command : scheduler.schedule(clock.getNowMicros())) {
                     executeCommand(command, encoder);
                 }
-                long timeoutMicros =
-                        Math.min(config.tickMicros(), pacer.sendDueMessages(clock.getNowMicros()));
-                Runnable first = actions.poll(timeoutMicros, TimeUnit.MICROSECONDS);
+                Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
                 if (first != null) {
                     batch.add(first);
                     actions.drainTo(batch, MAX_BATCH_SIZE);
@@ -140,13 +138,13 @@ final class SchedulerLoop {
     private void sendMessage(ControlConnection<LeaderMessage> connection, LeaderMessage message) {
         if (message.getStartedJobsCount() == 0
                 || message.getSerializedSize() <= MessageCodec.MAX_MESSAGE_BYTES) {
-            pacer.sendMessage(connection, message);
+            connection.sendMessage(message);
             return;
         }
         for (JobStart start : message.getStartedJobsList()) {
-            pacer.sendMessage(connection, LeaderMessage.newBuilder().addStartedJobs(start).build());
+            connection.sendMessage(LeaderMessage.newBuilder().addStartedJobs(start).build());
         }
-        pacer.sendMessage(connection, message.toBuilder().clearStartedJobs().build());
+        connection.sendMessage(message.toBuilder().clearStartedJobs().build());
     }
 
     /** Tells a worker from which records its next work derives, if that has changed. */
