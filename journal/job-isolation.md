@@ -42,8 +42,8 @@ resident, 0.6 MB of it proportional. `spotline worker --version` took 0.398 s at
   a JVM whose supervisor died before `setpriv` had set the parent-death signal fails to open the record.
 - The JVM stays in the supervisor's process group, so that a signal to the group pauses or kills the whole worker. The supervisor therefore
   cannot kill orphaned commands by group; the next JVM finds them in that group by an environment variable.
-- Adoption needs a journal. A file's name and checksums prove nothing, because an unfinished file can be a recycled one with another
-  partition's valid content. The record also carries `resolved_position`, without which a recovered leader would trust files of a lost layout.
+- Adoption needs a journal. A file's name and checksums prove nothing, because an unfinished file could be a recycled one with another
+  partition's valid content (recycling has since been [deleted](leader-growth.md#mechanisms-without-a-measured-gain)). The record also carries `resolved_position`, without which a recovered leader would trust files of a lost layout.
 - Adoption verifies each index and digest, not the blocks. Readers verify blocks anyway, and while the worker is absent the leader rebuilds.
 
 ## Leaks
@@ -53,6 +53,28 @@ a slot, and each such false positive would cost a restart. Store calls can reset
 
 A restart with running jobs waits until the leak has wasted as many core-seconds as the restart would lose, which costs at most twice the
 better choice in hindsight. Its two weights (10 s per slot, and 5% of a core for an idle leak) are estimates, not measurements.
+
+## Cost without faults
+
+b666102 (0.1.0) against 5d9250b, which has the supervisor and the other correctness fixes, but no elastic tasks. Measured in alternating
+runs on an otherwise idle 32-core VM, with 24 × 1 workers, `adaptive`, a new cluster per run, and the expected digests in all runs.
+
+| | b666102 | 5d9250b | Median's change |
+| --- | --- | --- | --- |
+| Nightly pipeline at `large`, seconds | 55.4, 59.4, 57.6 | 62.5, 55.6, 62.0 | +7.6% |
+| Its task seconds | 554, 566, 533 | 579, 615, 569 | +4.5% |
+| Its copies, GB | 19.9, 27.3, 25.5 | 26.1, 20.7, 24.2 | |
+| CPU seconds of the VM, with the cluster's start | 876, 892, 868 | 918, 937, 924 | +5.5% |
+| Trivial job, first after the pipeline, seconds | 0.85, 0.87, 0.91 | 0.85, 0.85, 1.03 | -0.02 s |
+| Trivial job, median of the next four | 0.056, 0.059, 0.047 | 0.071, 0.068, 0.061 | +0.012 s |
+
+**The pipeline's loss exceeds 5%, and its cause is not established.** The ranges of the wall times overlap, and both versions took almost
+three times as long as in docs/performance.md, with 40% busy slots. The VM's disk is the suspect, which was not verified. The CPU times
+do not overlap, so about 5% more CPU time is probably real.
+
+Five pairs of simultaneous runs with 3 million pairs on 2 × 1 workers, at a load average of 45 to 99, did not reproduce it: wall time
++0.2%, +1.4%, +1.4%, +1.5% and -0.4%, and the workers' CPU time -5.3%, +0.2%, +4.6%, +0.9% and +1.3%. That suggests a cost per worker,
+such as its start or compiling more code, which 24 workers pay for less data each.
 
 ## Wrong guesses
 

@@ -72,6 +72,8 @@ The VM has a balloon device with free page reporting, which probably makes the f
 
 ## Recycling files
 
+This describes 0.1.0. The mechanism has since been [deleted](leader-growth.md#mechanisms-without-a-measured-gain).
+
 `FileRecycler` keeps the files of deleted partitions for 10 s, and new partitions overwrite them. The danger is a reader
 that then sees another partition's blocks, with valid checksums, so each file has a reference count and a mapped
 file is never recycled.
