@@ -154,8 +154,8 @@ public final class ClusterScheduler implements Scheduler {
 
         failures = new FailureHandler(fleet, progress, outbox);
         verifier = new DeterminismVerifier(fleet, progress, outbox);
-        dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
         prefetcher = new Prefetcher(fleet, attempts, locations, failures, outbox);
+        dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
         gapDispatcher = new GapDispatcher(fleet, attempts, divisions, failures, outbox);
         splitter =
                 new AttemptSplitter(
@@ -409,7 +409,7 @@ public final class ClusterScheduler implements Scheduler {
         divisions.removeJob(job);
         verifier.removeJob(job);
         if (hasStarted) {
-            estimator.recordJobEnd(job);
+            estimator.recordJobEnd();
             bandwidth.raiseEstimate();
             proposeStatistics();
         }

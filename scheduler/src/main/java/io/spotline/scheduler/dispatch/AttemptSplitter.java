@@ -51,6 +51,11 @@ public final class AttemptSplitter {
 
     private static final double COUNT_AGE_MICROS_PER_BYTE = 0.1;
 
+    /**
+     * Earlier estimates can be ten times too long, because the attempt shares a core with fetches.
+     */
+    private static final long MIN_PROTECTED_AGE_MICROS = 750_000;
+
     /** An attempt that is divisible, or may turn out to be once it has reported. */
     private record Candidate(Attempt attempt, long remainingMicros) {}
 
@@ -202,7 +207,10 @@ public final class AttemptSplitter {
     private boolean protectProgress(Attempt attempt) {
         Task task = attempt.task;
         long remainingMicros = attempt.forecast.endMicros - outbox.getNowMicros();
-        if (remainingMicros < PiecePolicy.MIN_PROTECTED_MICROS || attempt.pieceIntervalMicros > 0) {
+        if (remainingMicros < PiecePolicy.MIN_PROTECTED_MICROS
+                || attempt.pieceIntervalMicros > 0
+                || attempt.getSlotMicros(attempt.forecast.reportMicros)
+                        < MIN_PROTECTED_AGE_MICROS) {
             return false;
         }
         PiecePolicy.Protection protection =

@@ -3,13 +3,11 @@ package io.spotline.scheduler.estimate;
 import io.spotline.protocol.message.PoolStatistics;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,14 +17,25 @@ import java.util.TreeMap;
  * the expected job duration, so one configuration suits jobs of seconds and of hours.
  */
 public final class RevocationEstimator {
-    /**
-     * A burst takes this fraction of the fleet within {@link #BURST_WINDOW_FRACTION} of a job's
-     * time.
-     */
-    private static final double MIN_BURST_FRACTION = 0.2;
+    /** A burst takes this fraction of the fleet within the burst window. */
+    private static final double MIN_BURST_FRACTION = 0.15;
 
     private static final int MIN_BURST_COUNT = 4;
-    private static final double BURST_WINDOW_FRACTION = 0.015;
+
+    private static final double BURST_WINDOW_SECONDS = 300;
+
+    /**
+     * In a short job the window is this fraction of its duration, or it would end before any loss
+     * counts.
+     */
+    private static final double BURST_WINDOW_FRACTION = 0.04;
+
+    /**
+     * A burst is over after this fraction of the window with fewer losses than a burst's minimum
+     * rate.
+     */
+    private static final double BURST_END_FRACTION = 0.2;
+
     private static final double RECENT_WINDOW_FRACTION = 0.15;
 
     /** The prior: one half-fleet burst per job, and one silent loss per ten worker lifetimes. */
@@ -86,18 +95,7 @@ public final class RevocationEstimator {
         unclassifiedLosses.removeIf(loss -> loss.workerId() == workerId);
     }
 
-    public EarlierRun getEarlierRun() {
-        return new EarlierRun(
-                totals.getLastPlanHash(), List.copyOf(totals.getLastStageEndSecondsList()));
-    }
-
-    public void recordJobEnd(JobRun job) {
-        if (job.isCommitDecided) {
-            EarlierRun run = EarlierRun.describeJob(job);
-            totals.setLastPlanHash(run.planHash())
-                    .clearLastStageEndSeconds()
-                    .addAllLastStageEndSeconds(run.stageEndSeconds());
-        }
+    public void recordJobEnd() {
         classifyLosses(Long.MAX_VALUE);
         totals.setJobCount(totals.getJobCount() * DISCOUNT_PER_JOB + 1)
                 .setObservedSeconds(totals.getObservedSeconds() * DISCOUNT_PER_JOB)
@@ -134,13 +132,20 @@ public final class RevocationEstimator {
     }
 
     private void classifyLosses(long nowMicros) {
-        long windowMicros = (long) (BURST_WINDOW_FRACTION * jobSeconds * 1e6);
+        long windowMicros =
+                (long) (1e6 * Math.min(BURST_WINDOW_SECONDS, BURST_WINDOW_FRACTION * jobSeconds));
         while (!unclassifiedLosses.isEmpty()
                 && unclassifiedLosses.getFirst().timeMicros() + windowMicros < nowMicros) {
             int lossCount = unclassifiedLosses.size();
             double fraction = (double) lossCount / (lossCount + fleet.getWorkerCount());
             if (lossCount >= MIN_BURST_COUNT && fraction >= MIN_BURST_FRACTION) {
-                if (unclassifiedLosses.getLast().timeMicros() + windowMicros / 2 > nowMicros
+                long recentMicros = nowMicros - (long) (BURST_END_FRACTION * (double) windowMicros);
+                if (unclassifiedLosses.stream()
+                                        .filter(loss -> loss.timeMicros() > recentMicros)
+                                        .count()
+                                > BURST_END_FRACTION
+                                        * MIN_BURST_FRACTION
+                                        * (lossCount + fleet.getWorkerCount())
                         && unclassifiedLosses.getFirst().timeMicros() + 3 * windowMicros
                                 > nowMicros) {
                     return;
@@ -169,7 +174,12 @@ public final class RevocationEstimator {
     private void updateRiskyPools() {
         riskyPools.clear();
         Map<String, Integer> currentLossCounts = new HashMap<>();
-        unclassifiedLosses.forEach(loss -> currentLossCounts.merge(loss.pool(), 1, Integer::sum));
+        long recentMicros =
+                observedMicros
+                        - (long) (BURST_END_FRACTION * BURST_WINDOW_FRACTION * jobSeconds * 1e6);
+        unclassifiedLosses.stream()
+                .filter(loss -> loss.timeMicros() > recentMicros)
+                .forEach(loss -> currentLossCounts.merge(loss.pool(), 1, Integer::sum));
         fleet.getDrainingWorkers()
                 .forEach(worker -> currentLossCounts.merge(worker.pool, 1, Integer::sum));
         double workersPerPool =
@@ -199,11 +209,6 @@ public final class RevocationEstimator {
         return !riskyPools.isEmpty() && riskyPools.contains(pool);
     }
 
-    /** Returns the mean duration of earlier jobs, or 0 without any. */
-    public double getMeanJobSeconds() {
-        return totals.getJobCount() == 0 ? 0 : totals.getObservedSeconds() / totals.getJobCount();
-    }
-
     public RevocationRates estimateRates() {
         double workerSeconds = 0;
         double announcedCount = 0;
@@ -226,8 +231,19 @@ public final class RevocationEstimator {
         // A drain saves the data in use, but not all that a rebuild would read.
         double observedBurstCount =
                 totals.getUnannouncedBurstCount() + 0.5 * totals.getAnnouncedBurstCount();
-        // The prior fades faster than evidence would demand, because most fleets never see a burst.
-        double burstCount = observedBurstCount + 1 / (1 + totals.getJobCount());
+        // The prior fades with each job, and while the fleet loses fewer workers than the prior's
+        // rate.
+        double burstCount =
+                observedBurstCount
+                        + Math.min(
+                                        1,
+                                        (1
+                                                        + announcedCount
+                                                        + unannouncedCount
+                                                        + unclassifiedLosses.size())
+                                                / (exposureSeconds
+                                                        / (PRIOR_JOBS_PER_LOSS * jobSeconds)))
+                                / (1 + totals.getJobCount());
         double burstFraction =
                 (totals.getBurstShareSum() + PRIOR_BURST_FRACTION)
                         / (totals.getUnannouncedBurstCount() + totals.getAnnouncedBurstCount() + 1);
@@ -235,7 +251,7 @@ public final class RevocationEstimator {
                 unannouncedRate,
                 announcedCount / exposureSeconds,
                 burstCount / (totals.getObservedSeconds() + jobSeconds),
-                Math.max(PRIOR_BURST_FRACTION, burstFraction));
+                burstFraction);
     }
 
     private PoolStatistics.Builder getPool(String pool) {

@@ -12,8 +12,6 @@ import java.util.List;
 
 /** Chooses which stage to save in the object store, and when. */
 public final class CheckpointPolicy {
-    /** The fraction of bursts that is assumed to take the whole fleet, which no copy survives. */
-    private static final double TOTAL_LOSS_FRACTION = 0.1;
 
     /** A pending checkpoint is suspended if its upload needs this multiple of the work it saves. */
     private static final double SUSPENSION_FACTOR = 0.9;
@@ -165,7 +163,8 @@ public final class CheckpointPolicy {
         double gainRate =
                 rates.burstRate()
                                 * (protectedFraction * burstGainSeconds
-                                        + TOTAL_LOSS_FRACTION * totalLossGainSeconds)
+                                        + model.parameters().totalLossFraction()
+                                                * totalLossGainSeconds)
                         + model.computePartitionLossRate(stage, copyCount)
                                 * protectedFraction
                                 * lossGainSeconds;

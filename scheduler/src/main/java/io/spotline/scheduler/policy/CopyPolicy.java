@@ -9,36 +9,14 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.StageRisk;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.transfer.Replicator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Chooses how many workers hold each stage's partitions, and which older stages are repaired. */
 public final class CopyPolicy {
     private static final String COPY_COUNT_INPUT = "copy_count";
-    private static final int MAX_COPY_COUNT = 10;
-
-    /** All copies of one stage may take this fraction of the fleet's disks. */
-    private static final double MAX_DISK_FRACTION = 0.15;
-
-    /**
-     * A stage is exposed while it is written, while it is read, and through its consumers' lost
-     * partitions.
-     */
-    private static final double BURST_EXPOSURE_FACTOR = 4;
-
-    /**
-     * Lost partitions in a stage that is not repaired accumulate, and open the way to the stages
-     * behind it.
-     */
-    private static final double REPAIR_GAIN_FACTOR = 4;
-
-    /**
-     * A rebuild waits for the slowest stage in use, so a delay below that of another stage counts
-     * only in part. With a weight of 1, two such stages would each wait for the other to be copied.
-     */
-    private static final double BYPASS_WEIGHT = 0.7;
-
-    /** A choice changes only for a gain of this fraction, which stops it from oscillating. */
-    private static final double MIN_GAIN_FRACTION = 0.15;
 
     private final Replicator replicator;
 
@@ -48,10 +26,15 @@ public final class CopyPolicy {
 
     /** Updates the copy counts and the risk of {@code stages}, which are in topological order. */
     void chooseCopyCounts(List<StageRun> stages, CostModel model, double diskBudgetBytes) {
+        NavigableMap<Integer, List<StageRun>> bypassesByDepth = indexBypasses(stages);
         for (StageRun stage : stages) {
             PolicyKind policy = stage.job.policy;
             if (policy == PolicyKind.ADAPTIVE && stage.isFrontier()) {
-                chooseFrontierCopyCount(stage, model, diskBudgetBytes);
+                chooseFrontierCopyCount(
+                        stage,
+                        model,
+                        diskBudgetBytes,
+                        findBypassDelaySeconds(stage, bypassesByDepth));
             } else if (policy != PolicyKind.ADAPTIVE) {
                 stage.copies.chosenCount = Math.max(1, policy.getFixedCopyCount());
                 replicator.setCopyCount(stage, policy.getFixedCopyCount());
@@ -75,16 +58,20 @@ public final class CopyPolicy {
         }
     }
 
-    private void chooseFrontierCopyCount(StageRun stage, CostModel model, double diskBudgetBytes) {
+    private void chooseFrontierCopyCount(
+            StageRun stage, CostModel model, double diskBudgetBytes, double bypassSeconds) {
+        PolicyParameters parameters = model.parameters();
         int maxCopyCount =
                 (int)
                         Math.min(
-                                Math.min(MAX_COPY_COUNT, model.workerCount()),
-                                MAX_DISK_FRACTION
+                                Math.min(parameters.maxCopyCount(), model.workerCount()),
+                                parameters.maxDiskFraction()
                                         * diskBudgetBytes
                                         / (1 + stage.results.estimateStoredBytes()));
-        maxCopyCount = Math.min(maxCopyCount, stage.copies.maxCount);
-        double bypassSeconds = findBypassDelaySeconds(stage);
+        maxCopyCount =
+                Math.min(
+                        maxCopyCount,
+                        Math.min(stage.copies.maxCount, model.countTimelyCopies(stage)));
         int currentCount = stage.copies.chosenCount;
         int bestCount = 1;
         double unprotectedSeconds = estimateCostSeconds(stage, model, bypassSeconds, 1);
@@ -100,7 +87,7 @@ public final class CopyPolicy {
                 || currentCount > stage.copies.maxCount
                 || (bestCount != currentCount
                         && bestSeconds
-                                < (1 - MIN_GAIN_FRACTION)
+                                < (1 - parameters.minGainFraction())
                                         * estimateCostSeconds(
                                                 stage, model, bypassSeconds, currentCount))) {
             stage.copies.chosenCount = bestCount;
@@ -112,6 +99,14 @@ public final class CopyPolicy {
                                             + (bestCount == 1 ? " copy of " : " copies of ")
                                             + stage)
                             .putInputs(COPY_COUNT_INPUT, bestCount)
+                            .putInputs(
+                                    "timely_copy_count",
+                                    Math.min(
+                                            parameters.maxCopyCount(),
+                                            model.countTimelyCopies(stage)))
+                            .putInputs(
+                                    "copy_backlog_seconds",
+                                    model.estimateTransferSeconds(model.copyBacklogBytes()))
                             .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
                             .putInputs(
                                     "copy_cpu_seconds_per_gb",
@@ -138,7 +133,7 @@ public final class CopyPolicy {
         double burstSeconds =
                 Math.min(
                         model.remainingSeconds(),
-                        BURST_EXPOSURE_FACTOR * frontierSeconds
+                        model.parameters().exposureFactor() * frontierSeconds
                                 + CostModel.findInputMaximum(stage, risk -> risk.burstChainSeconds)
                                         / 2);
         double lossSeconds =
@@ -156,7 +151,8 @@ public final class CopyPolicy {
         double repairedCopyCount =
                 (copyCount > 1 ? copyCount : 0) * rates.computeTotalLossRate() * burstSeconds;
         double burstDelaySeconds = model.estimateBurstDelaySeconds(stage, copyCount, isSaved);
-        burstDelaySeconds += BYPASS_WEIGHT * Math.max(0, bypassSeconds - burstDelaySeconds);
+        burstDelaySeconds +=
+                model.parameters().bypassWeight() * Math.max(0, bypassSeconds - burstDelaySeconds);
         return (newCopyCount + repairedCopyCount) * model.estimateCopySeconds(stage)
                 + rates.burstRate() * burstSeconds * burstDelaySeconds
                 + model.computePartitionLossRate(stage, copyCount)
@@ -164,24 +160,33 @@ public final class CopyPolicy {
                         * model.estimateLossDelaySeconds(stage, isSaved);
     }
 
+    /** Groups the completed stages in use by the depth of their last incomplete consumer. */
+    private static NavigableMap<Integer, List<StageRun>> indexBypasses(List<StageRun> stages) {
+        NavigableMap<Integer, List<StageRun>> stagesByDepth = new TreeMap<>();
+        for (StageRun stage : stages) {
+            if (stage.isFrontier() && stage.isCompleted()) {
+                stagesByDepth
+                        .computeIfAbsent(
+                                CostModel.findLastConsumerDepth(stage), _ -> new ArrayList<>())
+                        .add(stage);
+            }
+        }
+        return stagesByDepth;
+    }
+
     /**
      * Returns the largest burst delay of the other stages that later stages read around this one.
      */
-    private static double findBypassDelaySeconds(StageRun stage) {
-        return stage.job.frontierStages.stream()
-                .filter(
-                        other ->
-                                other != stage
-                                        && other.isCompleted()
-                                        && other.consumers.stream()
-                                                .anyMatch(
-                                                        consumer ->
-                                                                !consumer.isCompleted()
-                                                                        && consumer.depth
-                                                                                < stage.depth))
-                .mapToDouble(other -> other.risk.burstDelaySeconds)
-                .max()
-                .orElse(0);
+    private static double findBypassDelaySeconds(
+            StageRun stage, NavigableMap<Integer, List<StageRun>> bypassesByDepth) {
+        double seconds = 0;
+        for (List<StageRun> bypasses : bypassesByDepth.headMap(stage.depth, false).values()) {
+            for (StageRun other : bypasses) {
+                seconds =
+                        other == stage ? seconds : Math.max(seconds, other.risk.burstDelaySeconds);
+            }
+        }
+        return seconds;
     }
 
     /**
@@ -221,7 +226,7 @@ public final class CopyPolicy {
                                         - model.estimateBurstDelaySeconds(
                                                 stage, copyCount, isSaved));
         boolean isRepaired =
-                REPAIR_GAIN_FACTOR * gainRate
+                model.parameters().repairGainFactor() * gainRate
                         > rates.computeTotalLossRate()
                                 * copyCount
                                 * model.estimateCopySeconds(stage);

@@ -2,6 +2,7 @@ package io.spotline.scheduler.policy;
 
 import io.spotline.protocol.message.PolicyDecision;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.DivisionCost;
 import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.StageRisk;
@@ -14,36 +15,97 @@ import java.util.function.ToDoubleFunction;
  * docs/cost-model.md derives the formulas.
  */
 record CostModel(
+        PolicyParameters parameters,
         RevocationRates rates,
         int workerCount,
         int slotCount,
         CopyCostEstimator.CopyCost copyCost,
+        double copyBacklogBytes,
         double storeBytesPerSecond,
         double meanStageSeconds,
         double remainingSeconds,
-        double[] stageEndSeconds,
         long nowMicros) {
-    private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 3e-9;
+    /** Signing and checksums, beside the sender's half of the cost of a copy. */
+    private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 2e-9;
+
     private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
     /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
     private static final double LEVEL_OVERHEAD_SECONDS = 0.005;
+
+    /** The first progress report, the split, the lease and a second, corrective split. */
+    private static final double DIVIDED_LEVEL_SETUP_COUNT = 10;
 
     private static final double MAX_STAGE_LENGTH_FACTOR = 4;
 
     /** Repairs and late joiners spread a stage over more groups than the ideal. */
     private static final double GROUP_COUNT_FACTOR = 2;
 
-    /** The time from a loss to the end of its repair, as a fraction of a stage's duration. */
-    private static final double REPAIR_WINDOW_FRACTION = 0.25;
+    /** The time to notice a loss and to plan its repair, as a fraction of a stage's duration. */
+    private static final double REPAIR_DELAY_FRACTION = 0.05;
 
     /** Returns the time that the fleet needs to compute the whole stage. */
     double estimateWorkSeconds(StageRun stage) {
         return stage.results.getMeanTaskMicros() / 1e6 * stage.partitions.size() / slotCount;
     }
 
+    /** Returns the time to rebuild a few partitions, each of which is divided if that pays. */
     double estimateLevelSeconds(StageRun stage) {
-        return stage.results.maxTaskMicros / 1e6 + LEVEL_OVERHEAD_SECONDS;
+        double seconds = stage.results.maxTaskMicros / 1e6;
+        if (stage.isDivisible()) {
+            DivisionCost cost =
+                    DivisionCost.estimateCost(stage.partitions.getFirst().task, copyCost);
+            // The head fetches the input, hands it out and reads the pieces, which takes all of one
+            // move.
+            seconds =
+                    Math.min(
+                            seconds,
+                            cost.movedSeconds()
+                                    + DIVIDED_LEVEL_SETUP_COUNT * cost.setupSeconds()
+                                    + Math.min(workerCount, stage.partitions.size())
+                                            * copyCost.secondsPerFile()
+                                            / 2
+                                    + seconds / slotCount);
+        }
+        return seconds + LEVEL_OVERHEAD_SECONDS;
+    }
+
+    static int findLastConsumerDepth(StageRun stage) {
+        int depth = stage.depth;
+        for (StageRun consumer : stage.consumers) {
+            depth = consumer.isCompleted() ? depth : Math.min(depth, consumer.depth);
+        }
+        return depth;
+    }
+
+    /** Returns the time that the fleet needs to receive {@code byteCount} bytes of copies. */
+    double estimateTransferSeconds(double byteCount) {
+        return byteCount / (copyCost.bytesPerWorkerSecond() * workerCount);
+    }
+
+    /**
+     * Returns the number of holders that the stage can have before its consumers have read it. A
+     * second holder is served before the backlog, and further ones after it.
+     */
+    int countTimelyCopies(StageRun stage) {
+        double byteCount = 1 + stage.results.estimateStoredBytes();
+        double seconds =
+                (1 - stage.results.getFinishedFraction()) * estimateWorkSeconds(stage)
+                        + estimateFrontierSeconds(stage);
+        double heldCount = Math.max(1, (double) stage.copies.holderCount / stage.partitions.size());
+        double plannedBytes =
+                Math.max(
+                        0,
+                        stage.copies.targetCount * (double) stage.results.storedBytes
+                                - byteCount * stage.copies.holderCount / stage.partitions.size());
+        double freeSeconds =
+                Math.max(
+                        0,
+                        seconds
+                                - estimateTransferSeconds(
+                                        Math.max(0, copyBacklogBytes - plannedBytes)));
+        double copySeconds = Math.max(1e-9, estimateTransferSeconds(byteCount));
+        return (int) Math.max(2, heldCount + freeSeconds / copySeconds);
     }
 
     /** Returns the time during which first runs of tasks will depend on the stage. */
@@ -57,25 +119,8 @@ record CostModel(
                                                     * estimateWorkSeconds(consumer))
                             .sum();
         }
-        if (stageEndSeconds.length > 0) {
-            double endSeconds =
-                    stage.consumers.stream()
-                            .filter(consumer -> !consumer.isCompleted())
-                            .mapToDouble(consumer -> stageEndSeconds[consumer.index])
-                            .max()
-                            .orElse(0);
-            return Math.max(
-                    estimateWorkSeconds(stage) / 2, endSeconds - stageEndSeconds[stage.index]);
-        }
-        int stageDistance =
-                Math.max(
-                        1,
-                        stage.depth
-                                - stage.consumers.stream()
-                                        .filter(consumer -> !consumer.isCompleted())
-                                        .mapToInt(consumer -> consumer.depth)
-                                        .min()
-                                        .orElse(stage.depth));
+
+        int stageDistance = Math.max(1, stage.depth - findLastConsumerDepth(stage));
         // The stages that read a long stage tend to be long too, unless it only waited for the
         // store.
         double stageSeconds =
@@ -101,7 +146,7 @@ record CostModel(
     /** Returns C', the time that a background checkpoint takes from the job. */
     double estimateUploadCostSeconds(StageRun stage) {
         return ((stage.results.storedBytes - stage.checkpoint.uploadedBytes)
-                                * UPLOAD_CPU_SECONDS_PER_BYTE
+                                * (UPLOAD_CPU_SECONDS_PER_BYTE + copyCost.secondsPerByte() / 2)
                         + stage.partitions.size() * UPLOAD_CPU_SECONDS_PER_FILE)
                 / slotCount;
     }
@@ -129,8 +174,12 @@ record CostModel(
 
     /** Returns how often per second losses outside bursts take the last copy of some partition. */
     double computePartitionLossRate(StageRun stage, int copyCount) {
-        double secondLossProbability =
-                Math.min(1, rates.unannouncedRate() * REPAIR_WINDOW_FRACTION * meanStageSeconds);
+        // The lost worker's group receives its files, behind the backlog.
+        double repairSeconds =
+                REPAIR_DELAY_FRACTION * meanStageSeconds
+                        + estimateTransferSeconds(
+                                copyBacklogBytes + copyCount * stage.results.estimateStoredBytes());
+        double secondLossProbability = Math.min(1, rates.unannouncedRate() * repairSeconds);
         double holderCount =
                 Math.min(
                         countGroups(stage, copyCount) * copyCount,
@@ -192,13 +241,15 @@ record CostModel(
     void updateRisk(StageRun stage) {
         StageRisk risk = stage.risk;
         boolean isSaved = stage.checkpoint.state == CheckpointState.SAVED;
-        // A stage that is not repaired keeps its copies only until their holders are revoked.
+        // Behind the frontier, a copy counts only if it has arrived and its holder is still there.
         int copyCount =
                 Math.max(
                         1,
-                        stage.copies.targetCount > 0
+                        stage.isFrontier()
                                 ? stage.copies.targetCount
-                                : stage.copies.holderCount / stage.partitions.size());
+                                : Math.round(
+                                        (float) stage.copies.holderCount
+                                                / stage.partitions.size()));
         double workSeconds = estimateWorkSeconds(stage);
         boolean survivesLoss =
                 copyCount > 1 && (stage.isFrontier() || stage.lineage.missingIndexes.isEmpty());

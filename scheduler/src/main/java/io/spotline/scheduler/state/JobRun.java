@@ -97,6 +97,9 @@ public final class JobRun {
     public long usefulMicros;
     public double nextForecastSeconds;
 
+    /** The stage in use after which the policy's next evaluation continues. */
+    public @Nullable StageRun lastEvaluatedStage;
+
     /** The number of attempts that are not blocked. */
     public int load;
 

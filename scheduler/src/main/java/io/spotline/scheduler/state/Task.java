@@ -74,7 +74,9 @@ public final class Task {
 
     /** Returns the slot time of the whole task, or 0 if nothing is known of it. */
     public long estimateMicros() {
-        return measurement == null ? partition.computeMicros : measurement.totalMicros;
+        return measurement == null || partition.computeMicros > 0
+                ? partition.computeMicros
+                : measurement.totalMicros;
     }
 
     /** Returns 0 until an attempt has counted the positions. */

@@ -47,6 +47,7 @@ public final class Replicator {
     private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
     private long sequenceNumber;
+    private long backlogBytes;
 
     public Replicator(
             CopyPlacement placement,
@@ -124,8 +125,7 @@ public final class Replicator {
             endpoint.incomingBytes -= partition.storedBytes;
             batcher.addDestination(destination);
             copy.source().copies.outgoingCount--;
-            partition.plannedHolders =
-                    ImmutableLists.removeElement(partition.plannedHolders, destination);
+            removePlan(partition, destination);
             (replansAtOnce ? changedPartitions : deferredPartitions).add(partition);
         }
     }
@@ -163,6 +163,7 @@ public final class Replicator {
             }
             partition.plannedHolders =
                     ImmutableLists.addElement(partition.plannedHolders, destination);
+            backlogBytes += partition.storedBytes;
             destination.copies.queue.add(new PlannedCopy(partition, rank++, sequenceNumber++));
             batcher.addDestination(destination);
         }
@@ -210,8 +211,7 @@ public final class Replicator {
     }
 
     private void dropPlan(Partition partition, WorkerState destination) {
-        partition.plannedHolders =
-                ImmutableLists.removeElement(partition.plannedHolders, destination);
+        removePlan(partition, destination);
         markChanged(partition);
     }
 
@@ -228,8 +228,22 @@ public final class Replicator {
         job.stages.forEach(placement::removeStage);
         deferredPartitions.removeIf(partition -> partition.stage.job == job);
         for (WorkerState worker : workers) {
+            worker.copies.queue.stream()
+                    .filter(copy -> copy.partition().stage.job == job)
+                    .forEach(copy -> removePlan(copy.partition(), worker));
             worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job);
             abandonCopies(worker, copy -> copy.partition().stage.job == job);
         }
+    }
+
+    private void removePlan(Partition partition, WorkerState destination) {
+        partition.plannedHolders =
+                ImmutableLists.removeElement(partition.plannedHolders, destination);
+        backlogBytes -= partition.storedBytes;
+    }
+
+    /** Returns the size of the copies that are planned and have not arrived. */
+    public long getBacklogBytes() {
+        return backlogBytes;
     }
 }
