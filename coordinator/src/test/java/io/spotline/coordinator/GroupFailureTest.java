@@ -374,12 +374,31 @@ class GroupFailureTest {
         List<Integer> damagedIndexes = List.of(follower, otherFollower);
 
         // As after a write to a full disk: Ratis stops, and its term and vote are erased.
+        for (int index : damagedIndexes) {
+            Files.write(findVoteFile(index), new byte[0]);
+        }
+        for (int index : damagedIndexes) {
+            group.getMember(index).stopRaftServer();
+        }
+
+        assertRecoveryInNewGroup(jobId);
+    }
+
+    @Test
+    void recoversByItselfWhenMostMembersRestartWithErasedVotes() throws Exception {
+        String jobId = group.submitJob("output");
+        List<Integer> damagedIndexes = List.of(follower, otherFollower);
+
         damagedIndexes.forEach(group::stopMember);
         for (int index : damagedIndexes) {
             Files.write(findVoteFile(index), new byte[0]);
             group.startMember(index);
         }
 
+        assertRecoveryInNewGroup(jobId);
+    }
+
+    private void assertRecoveryInNewGroup(String jobId) throws Exception {
         waitUntil("a new group exists", () -> Files.exists(directory.resolve("store/groups/1")));
         group.waitUntilAllMembersVote();
         assertThat(group.listJobIds()).containsExactly(jobId);
