@@ -15,6 +15,7 @@ import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFailures;
 import io.spotline.scheduler.state.WorkerStanding;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ public final class FailureHandler {
             case FAILURE_KIND_FATAL ->
                     failJob(task, failure, failures.taskFaults.addRange(attempt.range));
             case FAILURE_KIND_TASK -> countTaskFault(task, attempt.range, worker, failure);
-            case FAILURE_KIND_WORKER -> countWorkerFault(task, failure);
+            case FAILURE_KIND_WORKER -> countWorkerFault(task, worker, failure);
             default -> {}
         }
     }
@@ -101,7 +102,7 @@ public final class FailureHandler {
         }
     }
 
-    private void countWorkerFault(Task task, Failure failure) {
+    private void countWorkerFault(Task task, WorkerState worker, Failure failure) {
         TaskFailures failures = getFailures(task);
         long nowMicros = outbox.getNowMicros();
         if (failures.workerFaultCount == 0) {
@@ -112,7 +113,13 @@ public final class FailureHandler {
                 Math.max(
                         MIN_WORKER_FAULT_MICROS,
                         WORKER_FAULT_AGE_FRACTION * (nowMicros - task.stage.job.submittedMicros));
-        if (failures.workerFaultCount >= MIN_WORKER_FAULT_COUNT
+        failures.workerFaultCountsByWorkerId.merge(worker.id, 1, Integer::sum);
+        // One worker may be broken, so its faults do not count while there is another.
+        boolean hasOtherWorker =
+                fleet.getWorkersByLoad().stream().anyMatch(other -> other != worker);
+        int excusedCount =
+                hasOtherWorker ? Collections.max(failures.workerFaultCountsByWorkerId.values()) : 0;
+        if (failures.workerFaultCount - excusedCount >= MIN_WORKER_FAULT_COUNT
                 && nowMicros - failures.firstWorkerFaultMicros >= timeoutMicros) {
             String message = "no worker can run " + describeTask(task) + ": ";
             failJob(

@@ -19,6 +19,7 @@ public final class TaskFailures {
 
     public final Set<Long> taskFaultWorkerIds = new HashSet<>();
     public int workerFaultCount;
+    public final Map<Long, Integer> workerFaultCountsByWorkerId = new HashMap<>();
     public long firstWorkerFaultMicros;
 
     /**

@@ -58,6 +58,7 @@ final class RandomSchedule {
     private final List<SimulatedJob> jobs = new ArrayList<>();
     private final Set<SimulatedJob> cancelledJobs = new HashSet<>();
     private final Set<SimulatedJob> defectiveJobs = new HashSet<>();
+    private final Set<SimulatedPartition> partitionsWithWorkerFaults = new HashSet<>();
     private final double[] slotRestoreSeconds;
     private final double timeLimitSeconds;
 
@@ -223,7 +224,18 @@ final class RandomSchedule {
                 worker.tasks.slowdownFactor = 20;
                 cluster.clock.scheduleAfter(durationSeconds, () -> worker.tasks.slowdownFactor = 1);
             }
-            case TRANSIENT_ERROR -> failAttempts(partition, FailureKind.FAILURE_KIND_PREEMPTED, 8);
+            case TRANSIENT_ERROR -> {
+                switch (random.nextInt(3)) {
+                    case 0 -> failAttempts(partition, FailureKind.FAILURE_KIND_PREEMPTED, 8);
+                    case 1 -> failAttempts(partition, FailureKind.FAILURE_KIND_STORE, 8);
+                    // Two such series in a row would rightly fail the job.
+                    default -> {
+                        if (partitionsWithWorkerFaults.add(partition)) {
+                            failAttempts(partition, FailureKind.FAILURE_KIND_WORKER, 5);
+                        }
+                    }
+                }
+            }
             case FLAKY_TASK -> failAttempts(partition, FailureKind.FAILURE_KIND_TASK, 1);
             case PERMANENT_ERROR -> {
                 FailureKind kind =
