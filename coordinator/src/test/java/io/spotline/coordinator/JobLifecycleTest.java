@@ -161,6 +161,20 @@ class JobLifecycleTest extends SingleMemberFixture {
     }
 
     @Test
+    void reportsNoLowerTimesAfterRecovery() throws Exception {
+        String jobId = group.submitJob("output");
+        waitUntil("the job is 2 s old", () -> group.getJob(jobId).getWallSeconds() >= 2);
+        JobReport before = group.getJob(jobId);
+        group.wipeMember(0);
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.getJob(jobId).getWallSeconds())
+                .isGreaterThanOrEqualTo(before.getWallSeconds());
+    }
+
+    @Test
     void listsAllJobsAtOneInstantOfTheScheduler() throws Exception {
         for (int index = 0; index < 20; index++) {
             group.submitJob("output-" + index);

@@ -2,13 +2,19 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
+import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.TenureStart;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -35,6 +41,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
     private NumberedEntry lastEntry = DecisionLog.START;
     private volatile long attemptedNumber;
     private volatile long loggedSequence = -1;
+    private volatile Map<Long, JobReport> loggedAccountingByJobId = Map.of();
     private volatile long deferredSequence = -1;
     private volatile boolean isRetrying;
     private CompletableFuture<Boolean> nextFlush = new CompletableFuture<>();
@@ -94,6 +101,8 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
     }
 
     private void appendEntry() throws IOException, InterruptedException {
+        // Collected first, so that the entry contains these records or later ones.
+        Map<Long, JobReport> accountingByJobId = collectAccounting();
         NumberedEntry next =
                 DecisionLog.createNextEntry(lastEntry, member.getGroup().getGroupEpoch(), state);
         StatePosition position = next.getChanges().getPosition();
@@ -105,8 +114,28 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
             throw new FencedException(next.number());
         }
         lastEntry = next;
+        loggedAccountingByJobId = accountingByJobId;
         loggedSequence = position.getSequence();
         appender.setDecisionNumberHint(next.number());
+    }
+
+    private Map<Long, JobReport> collectAccounting() {
+        Map<Long, JobReport> accountingByJobId = new HashMap<>();
+        for (JobMetadata job : state.getJobs()) {
+            job.findRecord(RecordCase.JOB_ENDED)
+                    .map(MetadataRecord::getJobEnded)
+                    .or(
+                            () ->
+                                    job.findRecord(RecordCase.ACCOUNTING)
+                                            .map(MetadataRecord::getAccounting))
+                    .ifPresent(report -> accountingByJobId.put(job.getJobId(), report));
+        }
+        return accountingByJobId;
+    }
+
+    /** Returns counters of the job that are in the log, or zeros. */
+    JobReport getLoggedAccounting(long jobId) {
+        return loggedAccountingByJobId.getOrDefault(jobId, JobReport.getDefaultInstance());
     }
 
     private <T> T retryRequest(StoreRequest<T> request) throws IOException, InterruptedException {

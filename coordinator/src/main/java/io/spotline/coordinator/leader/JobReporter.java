@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 final class JobReporter {
     private static final double MICROS_PER_SECOND = 1e6;
     private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration ACCOUNTING_TIMEOUT = Duration.ofMillis(250);
     private static final String STORE_STALL_REASON = "the object store is unreachable";
 
     private final Leader leader;
@@ -53,9 +54,11 @@ final class JobReporter {
         if (job.isEmpty() || !awaitLogged(job.get().getSubmissionSequence())) {
             return Optional.empty();
         }
-        JobReport report = replaceUnreplicatedTimes(jobId, createReport(job.get()));
+        awaitLoggedAccounting(List.of(job.get()));
+        JobReport report = createReport(job.get());
+        boolean isLogged = awaitLogged(getDecisionSequence(jobId));
         return Optional.of(
-                awaitLogged(getDecisionSequence(jobId)) ? report : markStalled(jobId, report));
+                replaceUnloggedTimes(jobId, isLogged ? report : markStalled(jobId, report)));
     }
 
     /**
@@ -69,11 +72,11 @@ final class JobReporter {
         long loggedSequence = leader.getDecisions().getLoggedSequence();
         List<JobMetadata> loggedJobs =
                 jobs.stream().filter(job -> job.getSubmissionSequence() <= loggedSequence).toList();
+        awaitLoggedAccounting(loggedJobs);
         Map<Long, JobReport> liveReportsByJobId = queryLiveReports(loggedJobs);
         Map<Long, JobReport> reportsByJobId = new LinkedHashMap<>();
         for (JobMetadata job : loggedJobs) {
-            JobReport report = completeReport(job, liveReportsByJobId);
-            reportsByJobId.put(job.getJobId(), replaceUnreplicatedTimes(job.getJobId(), report));
+            reportsByJobId.put(job.getJobId(), completeReport(job, liveReportsByJobId));
         }
         Map<Long, Long> decisionSequencesByJobId =
                 reportsByJobId.keySet().stream()
@@ -86,35 +89,43 @@ final class JobReporter {
                             decisionSequencesByJobId.getOrDefault(jobId, 0L)
                                     <= leader.getDecisions().getLoggedSequence();
                     summaries.add(
-                            (isLogged ? report : markStalled(jobId, report))
+                            replaceUnloggedTimes(
+                                            jobId, isLogged ? report : markStalled(jobId, report))
                                     .toBuilder()
-                                            .clearStages()
-                                            .clearDecisions()
-                                            .clearTimeline()
-                                            .build());
+                                    .clearStages()
+                                    .clearDecisions()
+                                    .clearTimeline()
+                                    .build());
                 });
         return summaries;
     }
 
+    /** Has the latest accounting of {@code jobs} logged, unless the store is slow. */
+    private void awaitLoggedAccounting(List<JobMetadata> jobs)
+            throws IOException, InterruptedException {
+        long sequence =
+                jobs.stream()
+                        .filter(job -> !job.isEnded())
+                        .flatMap(job -> job.records().stream())
+                        .filter(retained -> retained.getRecord().hasAccounting())
+                        .mapToLong(StateRecord::getSequence)
+                        .max()
+                        .orElse(0);
+        if (leader.isStoreReachable()) {
+            leader.awaitLogged(sequence, ACCOUNTING_TIMEOUT);
+        }
+    }
+
     /**
-     * Takes an unfinished job's wall, compute and billed times from its last committed {@code
-     * accounting} record. A new leader continues from that record, so the scheduler's values could
+     * Takes the wall, compute and billed times from the decision log, unless {@code report} is
+     * final. A new leader or a recovered group continues from there, so later values could
      * decrease.
      */
-    private JobReport replaceUnreplicatedTimes(long jobId, JobReport report) {
-        Optional<JobMetadata> job = leader.getState().findJob(jobId);
-        if (job.isEmpty()) {
+    private JobReport replaceUnloggedTimes(long jobId, JobReport report) {
+        if (JobStates.isTerminal(report.getState())) {
             return report;
         }
-        Optional<MetadataRecord> end = job.get().findRecord(RecordCase.JOB_ENDED);
-        if (end.isPresent()) {
-            return end.get().getJobEnded();
-        }
-        JobReport accounting =
-                job.get()
-                        .findRecord(RecordCase.ACCOUNTING)
-                        .map(MetadataRecord::getAccounting)
-                        .orElseGet(JobReport::getDefaultInstance);
+        JobReport accounting = leader.getDecisions().getLoggedAccounting(jobId);
         return report.toBuilder()
                 .setWallSeconds(accounting.getWallSeconds())
                 .setComputeSeconds(accounting.getComputeSeconds())

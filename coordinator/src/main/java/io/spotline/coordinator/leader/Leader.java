@@ -201,7 +201,10 @@ final class Leader {
             Futures.awaitResult(
                     decisions
                             .flushAsync()
-                            .completeOnTimeout(false, FLUSH_POLL_MILLIS, TimeUnit.MILLISECONDS));
+                            .completeOnTimeout(
+                                    false,
+                                    Math.min(FLUSH_POLL_MILLIS, timeout.toMillis()),
+                                    TimeUnit.MILLISECONDS));
             isWaiting = isStoreReachable() && System.nanoTime() - deadlineNanos < 0;
         }
         return sequence <= decisions.getLoggedSequence();

@@ -82,7 +82,12 @@ interface BroadcastTable<V> {
         }
         try {
             return new MappedTable<>(
-                    context.task(), key.getLayout(), sorter, codec, createArena.get());
+                    context.task().createScratchFile(),
+                    context.task().createScratchFile(),
+                    key.getLayout(),
+                    sorter,
+                    codec,
+                    createArena.get());
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }

@@ -51,10 +51,13 @@ final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.V
     private volatile boolean isDamaged;
 
     MappedTable(
-            TaskContext task, EntryLayout layout, EntrySorter sorter, Codec<V> codec, Arena arena)
+            Path entryFile,
+            Path indexFile,
+            EntryLayout layout,
+            EntrySorter sorter,
+            Codec<V> codec,
+            Arena arena)
             throws IOException {
-        Path entryFile = task.createScratchFile();
-        Path indexFile = task.createScratchFile();
         long endOffset = 0;
         long writtenCount = 0;
         try (DataOutputStream entryOutput = openFile(entryFile);
