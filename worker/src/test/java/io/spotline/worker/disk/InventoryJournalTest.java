@@ -29,7 +29,7 @@ class InventoryJournalTest {
                     new StoredPartition(
                             info,
                             index,
-                            new SharedFile(directory.resolve("partition-" + index), 0, null)));
+                            new SharedFile(directory.resolve("partition-" + index))));
             journal.recordAddition(inventory.getLast());
         }
         journal.closeJournal();
