@@ -16,6 +16,13 @@ open_anonymous_file() {
   printf -v "$1" /proc/%d/fd/%d $$ "$descriptor"
 }
 
+# Like open_anonymous_file, but for the file $2, which keeps its content.
+open_named_file() {
+  local descriptor
+  exec {descriptor}<>"$2" || fail "cannot open SPOTLINE_CRASH_RECORD=$2"
+  printf -v "$1" /proc/%d/fd/%d $$ "$descriptor"
+}
+
 # Waits for child_pid and sets exit_status. A trapped signal interrupts the wait builtin.
 wait_for_child() {
   local finished_signal_count=-1
@@ -33,7 +40,13 @@ supervise_worker() {
   local crash_record error_report child_pid='' start_seconds
   local exit_status=0 signal_count=0 short_run_count=0 delay_seconds
   command -v setpriv >/dev/null || fail "setpriv is not on PATH; install util-linux 2.33 or later"
-  open_anonymous_file crash_record
+  if [[ -n ${SPOTLINE_CRASH_RECORD:-} ]]; then
+    open_named_file crash_record "$SPOTLINE_CRASH_RECORD"
+    # A record that outlasted its supervisor means that both processes received SIGKILL.
+    [[ ! -s $crash_record ]] || exit_status=137
+  else
+    open_anonymous_file crash_record
+  fi
   open_anonymous_file error_report
   trap '((++signal_count)); kill -TERM "$child_pid" 2>/dev/null || true' TERM INT HUP
   while ((signal_count == 0)); do

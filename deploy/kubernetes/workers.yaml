@@ -34,16 +34,19 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}
+            # The OOM killer ends the whole container. Its next start reports the suspect tasks.
+            - {name: SPOTLINE_CRASH_RECORD, value: /run/spotline/crash-record}
           resources:
             requests: {cpu: "7", memory: 28Gi, ephemeral-storage: 500Gi}
-            # Set singleProcessOOMKill in the kubelet's configuration. Otherwise the kernel kills the
-            # supervisor with the JVM, and a task that exhausts the memory looks like a revocation.
             limits: {memory: 28Gi}
           volumeMounts:
             - {name: credentials, mountPath: /etc/spotline/credentials, readOnly: true}
             - {name: data, mountPath: /var/lib/spotline}
+            - {name: run, mountPath: /run/spotline}
       volumes:
         - name: credentials
           secret: {secretName: spotline-credentials, defaultMode: 0440}
         - name: data
           emptyDir: {}
+        - name: run
+          emptyDir: {medium: Memory, sizeLimit: 16Mi}

@@ -115,6 +115,32 @@ class WorkerCrashIT extends WorkerFaultFixture {
     }
 
     @Test
+    void reportsCrashAfterAKillOfBothProcessesFromANamedRecord() throws Exception {
+        startClusterWithOneWorker();
+        cluster.processes.revokeProcesses(List.of(FIRST_WORKER));
+        awaitWorkerCount(0);
+        Map<String, String> variables =
+                Map.of("SPOTLINE_CRASH_RECORD", directory.resolve("crash-record").toString());
+        startExtraWorker(variables);
+        String script = "if mkdir \"$0/first\"; then echo $$ >\"$0/pid\"; exec sleep 600; fi; cat";
+        String jobId =
+                cluster.submitJob(
+                        ShellPipeJob.class, Map.of("count", "1", "script", script), OUTPUT_URI);
+        waitUntil("the command runs", () -> getControlFile("pid").toFile().length() > 0);
+
+        ProcessHandle jvm = getJvm(EXTRA_WORKER);
+        getSupervisor(EXTRA_WORKER).destroyForcibly();
+        awaitExit(jvm.pid());
+        ProcessHandle.of(Long.parseLong(Files.readString(getControlFile("pid")).strip()))
+                .ifPresent(ProcessHandle::destroyForcibly);
+        startExtraWorker(variables);
+
+        awaitNumbers(jobId, 1);
+        assertThat(readJobLog(jobId))
+                .anyMatch(message -> message.contains("crashed with signal 9"));
+    }
+
+    @Test
     void delaysRepeatedRestarts() throws Exception {
         startClusterWithOneWorker();
         String delayMessage = "the next starts in 1 s";

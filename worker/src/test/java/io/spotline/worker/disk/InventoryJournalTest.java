@@ -27,9 +27,7 @@ class InventoryJournalTest {
                             .build();
             inventory.add(
                     new StoredPartition(
-                            info,
-                            index,
-                            new SharedFile(directory.resolve("partition-" + index))));
+                            info, index, new SharedFile(directory.resolve("partition-" + index))));
             journal.recordAddition(inventory.getLast());
         }
         journal.closeJournal();
