@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """Measure wall time against ideal time on CPU-bound jobs, and the leader's growth with the plan."""
 
+import functools
 import math
+import os
 import random
 import shlex
 import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
@@ -59,10 +61,22 @@ def create_java_command(class_name: str, *arguments: object) -> list[str]:
     return [str(part) for part in (*command, f"{PACKAGE}.{class_name}", *arguments)]
 
 
-def hash_lines(lines: list[str], *arguments: object) -> bytes:
+def hash_lines(lines: Sequence[str], *arguments: object) -> bytes:
     """Return the result of the job's function, computed without the engine."""
     command = create_java_command("HashLines", *arguments)
     return subprocess.check_output(command, input="".join(lines).encode())
+
+
+@functools.cache
+def compute_expected_output(lines: tuple[str, ...]) -> bytes:
+    """Hash lines on all cores. The cases `even` and `pipe` have the same lines."""
+    core_count = os.cpu_count() or 1
+    chunk_size = len(lines) // (8 * core_count) + 1
+    chunks = [
+        lines[start : start + chunk_size] for start in range(0, len(lines), chunk_size)
+    ]
+    with ThreadPoolExecutor(core_count) as executor:
+        return b"".join(executor.map(hash_lines, chunks))
 
 
 def format_line(seed: int, round_count: int) -> str:
@@ -131,13 +145,7 @@ class Experiment:
         ]
         input_file = self.data_directory / f"{name}.txt"
         input_file.write_text("".join(lines))
-        chunk_size = LINE_COUNT // (4 * self.slot_count) + 1
-        chunks = [
-            lines[start : start + chunk_size]
-            for start in range(0, LINE_COUNT, chunk_size)
-        ]
-        with ThreadPoolExecutor(self.slot_count) as executor:
-            expected_output = b"".join(executor.map(hash_lines, chunks))
+        expected_output = compute_expected_output(tuple(lines))
         arguments: dict[str, object] = {"input": input_file}
         if name == "pipe":
             command = create_java_command("HashLines", self.work_log)

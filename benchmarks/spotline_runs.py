@@ -74,6 +74,7 @@ class SpotlineCluster:
     log_directory: Path
     timeout_seconds: float
     launcher: Path
+    examples_jar: Path = EXAMPLES_JAR
     job_count: int = 0
 
     def get_cluster_option(self) -> str:
@@ -101,7 +102,7 @@ class SpotlineCluster:
             f"--output={output_directory}",
             f"--timeout={self.timeout_seconds:.0f}s",
         ]
-        job = [EXAMPLES_JAR, f"io.spotline.examples.{class_name}"]
+        job = [self.examples_jar, f"io.spotline.examples.{class_name}"]
         report_path.write_text(
             run_command(
                 self.log_directory, "submit", *job, *arguments, launcher=self.launcher
