@@ -8,6 +8,7 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /** Chooses which stage to save in the object store, and when. */
@@ -187,21 +188,24 @@ public final class CheckpointPolicy {
      * Returns the unsaved work of earlier stages that later ones also read around {@code stage}.
      */
     private static double findBypassSeconds(StageRun stage) {
-        return stage.job.retainedStages.headSet(stage, false).descendingSet().stream()
-                .limit(MAX_BYPASS_STAGES)
-                .filter(
-                        earlier ->
-                                earlier.consumers.stream()
-                                                .anyMatch(
-                                                        consumer ->
-                                                                consumer.depth < stage.depth
-                                                                        && consumer.lineage
-                                                                                .retainsInputs)
-                                        && earlier.depth > stage.depth)
-                .mapToDouble(earlier -> earlier.risk.unsavedSeconds)
-                .filter(seconds -> seconds < stage.risk.unsavedSeconds)
-                .max()
-                .orElse(0);
+        // Runs for each candidate of each evaluation, where nested streams took a third of the
+        // time.
+        double maxSeconds = 0;
+        Iterator<StageRun> earlierStages =
+                stage.job.retainedStages.headSet(stage, false).descendingIterator();
+        for (int count = 0; count < MAX_BYPASS_STAGES && earlierStages.hasNext(); count++) {
+            StageRun earlier = earlierStages.next();
+            if (earlier.depth > stage.depth
+                    && earlier.risk.unsavedSeconds < stage.risk.unsavedSeconds) {
+                for (StageRun consumer : earlier.consumers) {
+                    if (consumer.depth < stage.depth && consumer.lineage.retainsInputs) {
+                        maxSeconds = Math.max(maxSeconds, earlier.risk.unsavedSeconds);
+                        break;
+                    }
+                }
+            }
+        }
+        return maxSeconds;
     }
 
     /**
