@@ -130,6 +130,15 @@ def get_java_path() -> Path:
     return Path(os.environ["JAVA_HOME"], "bin", "java")
 
 
+def download_jar(artifact: str, directory: Path) -> Path:
+    """Return the jar of artifact, which is group:name:version, from Maven's repository."""
+    directory.mkdir(parents=True, exist_ok=True)
+    command = ["mvn", "-q", "-B", "dependency:copy", f"-Dartifact={artifact}"]
+    subprocess.run([*command, "-DoutputDirectory=."], cwd=directory, check=True)
+    _, name, version = artifact.split(":")
+    return directory / f"{name}-{version}.jar"
+
+
 def run_example_main(class_name: str, *arguments: object) -> None:
     class_path = f"{LIBRARY_DIRECTORY / 'spotline.jar'}{os.pathsep}{EXAMPLES_JAR}"
     command = [get_java_path(), "-cp", class_path, f"io.spotline.examples.{class_name}"]
@@ -259,17 +268,17 @@ def list_seconds(runs: Iterable[Run]) -> list[float | str]:
 
 
 def compare_runs(
-    spotline_runs: Sequence[Run], spark_runs: Sequence[Run]
+    spotline_runs: Sequence[Run], peer_runs: Sequence[Run], peer: str = "spark"
 ) -> dict[str, Any]:
-    """Summarize a case without faults. The worst speedup is Spark's best over Spotline's worst."""
+    """Summarize a case without faults. The worst speedup is the peer's best over Spotline's worst."""
     spotline = [run.wall_seconds for run in spotline_runs]
-    spark = [run.wall_seconds for run in spark_runs]
-    is_valid = all(run.is_completed() for run in (*spotline_runs, *spark_runs))
+    other = [run.wall_seconds for run in peer_runs]
+    is_valid = all(run.is_completed() for run in (*spotline_runs, *peer_runs))
     return {
         "spotline_seconds": list_seconds(spotline_runs),
-        "spark_seconds": list_seconds(spark_runs),
-        "median_speedup": statistics.median(spark) / statistics.median(spotline)
+        f"{peer}_seconds": list_seconds(peer_runs),
+        "median_speedup": statistics.median(other) / statistics.median(spotline)
         if is_valid
         else None,
-        "worst_speedup": min(spark) / max(spotline) if is_valid else None,
+        "worst_speedup": min(other) / max(spotline) if is_valid else None,
     }

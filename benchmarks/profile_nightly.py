@@ -2,7 +2,6 @@
 """Divide the workers' CPU time on the nightly pipeline among the rows of the roofline."""
 
 import re
-import subprocess
 import sys
 import time
 import zipfile
@@ -10,7 +9,7 @@ from collections import Counter
 from pathlib import Path
 from platform import machine
 
-from harness import Benchmark, create_parser
+from harness import Benchmark, create_parser, download_jar
 from inputs import add_nightly_options, prepare_nightly_input
 from spotline_runs import NIGHTLY_CLASS, start_spotline
 
@@ -34,10 +33,8 @@ CATEGORIES = {
 
 def download_profiler(directory: Path) -> Path:
     artifact = f"tools.profiler:async-profiler:{PROFILER_VERSION}"
-    command = ["mvn", "-q", "-B", "dependency:copy", f"-Dartifact={artifact}"]
-    subprocess.run([*command, "-DoutputDirectory=."], cwd=directory, check=True)
     architecture = "arm64" if machine() == "aarch64" else "x64"
-    with zipfile.ZipFile(directory / f"async-profiler-{PROFILER_VERSION}.jar") as jar:
+    with zipfile.ZipFile(download_jar(artifact, directory)) as jar:
         return Path(jar.extract(f"linux-{architecture}/libasyncProfiler.so", directory))
 
 
