@@ -14,6 +14,12 @@ import java.util.Arrays;
  * nearly always have one key; {@link #nextGroup} verifies that and otherwise compares them in full.
  */
 final class EntryBatch {
+    // A smaller batch is still in the core's cache after the sort.
+    private static final int MIN_PREFETCHED_BATCH_BYTES = 256 << 10;
+    private static final int PREFETCH_COUNT = 96;
+    private static final int MIN_PREFETCH_DISTANCE = 16;
+    private static final int MAX_PREFETCHED_ENTRY_BYTES = 256;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final BufferPool<Buffers> BUFFER_POOL = new BufferPool<>(Buffers::new);
 
     private static final class Buffers {
@@ -32,6 +38,10 @@ final class EntryBatch {
     private int nextIndex;
     // The entries from nextIndex to this index have been sorted by full comparison.
     private int comparedEndIndex;
+    private int prefetchedEndIndex;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the JIT from removing the loads.
+    private int prefetchedSum;
 
     EntryBatch(TaskContext context, EntryGroup group) {
         this.layout = group.layout;
@@ -65,6 +75,7 @@ final class EntryBatch {
         int offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(dataLength);
         buffers.sorter.sortReferences(buffers.references, buffers.prefixes, entryCount, offsetBits);
         exposeEntries((1L << offsetBits) - 1);
+        prefetchedEndIndex = dataLength < MIN_PREFETCHED_BATCH_BYTES ? Integer.MAX_VALUE : 0;
     }
 
     /** Makes all entries, in the order in which they were added, the current group. */
@@ -80,6 +91,9 @@ final class EntryBatch {
         if (startIndex == entryCount) {
             return false;
         }
+        if (startIndex > prefetchedEndIndex - MIN_PREFETCH_DISTANCE) {
+            prefetchEntries(Math.max(startIndex, prefetchedEndIndex));
+        }
         long[] references = group.references;
         long first = references[startIndex];
         int endIndex = startIndex + 1;
@@ -90,6 +104,29 @@ final class EntryBatch {
         group.endIndex = endIndex;
         nextIndex = endIndex;
         return true;
+    }
+
+    /**
+     * Loads the cache lines of the next entries. Their misses overlap in this loop, whereas each one
+     * would stall a reader, whose branches depend on the entry.
+     */
+    private void prefetchEntries(int startIndex) {
+        long[] references = group.references;
+        byte[] data = group.data;
+        long offsetMask = group.offsetMask;
+        int endIndex = Math.min(startIndex + PREFETCH_COUNT, entryCount);
+        int meanEntryBytes = Math.min(dataLength / entryCount, MAX_PREFETCHED_ENTRY_BYTES);
+        int lastOffset = dataLength;
+        int sum = 0;
+        for (int distance = 0; distance < meanEntryBytes; distance += CACHE_LINE_BYTES) {
+            int endDistance = Math.min(distance + CACHE_LINE_BYTES, meanEntryBytes);
+            for (int index = startIndex; index < endIndex; index++) {
+                int offset = (int) (references[index] & offsetMask);
+                sum += data[offset] + data[Math.min(offset + endDistance, lastOffset)];
+            }
+        }
+        prefetchedSum = sum;
+        prefetchedEndIndex = endIndex < entryCount ? endIndex : Integer.MAX_VALUE;
     }
 
     private int findGroupEnd(int startIndex) {
