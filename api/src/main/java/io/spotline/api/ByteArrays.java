@@ -17,17 +17,17 @@ public final class ByteArrays {
     public static int findByte(byte[] bytes, int start, int end, byte value) {
         long pattern = Byte.toUnsignedLong(value) * LOW_BITS;
         int index = start;
-        for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long difference = (long) WORDS.get(bytes, index) ^ pattern;
+        for (int wordsEnd = findWordsEnd(bytes, end); index < wordsEnd; index += Long.BYTES) {
+            long difference = getWord(bytes, index) ^ pattern;
             long matches = (difference - LOW_BITS) & ~difference & HIGH_BITS;
             if (matches != 0) {
-                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+                return Math.min(index + (Long.numberOfTrailingZeros(matches) >>> 3), end);
             }
         }
         while (index < end && bytes[index] != value) {
             index++;
         }
-        return index;
+        return Math.min(index, end);
     }
 
     /**
@@ -38,17 +38,27 @@ public final class ByteArrays {
         long belowPattern = min * LOW_BITS;
         long abovePattern = (Byte.MAX_VALUE - max) * LOW_BITS;
         int index = start;
-        for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long word = (long) WORDS.get(bytes, index);
+        for (int wordsEnd = findWordsEnd(bytes, end); index < wordsEnd; index += Long.BYTES) {
+            long word = getWord(bytes, index);
             // A borrow or carry starts only at a byte outside, so the lowest match is exact.
             long matches = ((word - belowPattern) | (word + abovePattern) | word) & HIGH_BITS;
             if (matches != 0) {
-                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+                return Math.min(index + (Long.numberOfTrailingZeros(matches) >>> 3), end);
             }
         }
         while (index < end && bytes[index] >= min && bytes[index] <= max) {
             index++;
         }
-        return index;
+        return Math.min(index, end);
+    }
+
+    /** Returns the eight bytes from {@code index}, the first one in the low bits. */
+    static long getWord(byte[] bytes, int index) {
+        return (long) WORDS.get(bytes, index);
+    }
+
+    /** A word may extend past {@code end}, which saves a mispredicted loop over the last bytes. */
+    private static int findWordsEnd(byte[] bytes, int end) {
+        return Math.min(end, bytes.length - (Long.BYTES - 1));
     }
 }

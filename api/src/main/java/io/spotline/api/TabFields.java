@@ -88,17 +88,38 @@ public final class TabFields extends Fields {
     public long parseInteger(int index, long min, long max) {
         byte[] buffer = lines.getBuffer();
         int end = getEnd(index);
-        int position = boundaries[index];
-        long value = 0;
-        if (position < end && end - position <= MAX_SAFE_DIGIT_COUNT) {
-            while (position < end && buffer[position] >= '0' && buffer[position] <= '9') {
-                value = value * 10 + (buffer[position++] - '0');
-            }
-            if (position == end && value >= min && value <= max) {
+        int digitCount = end - boundaries[index];
+        if (digitCount > 0 && digitCount <= MAX_SAFE_DIGIT_COUNT) {
+            long value = parseDigits(buffer, end, digitCount);
+            if (value >= 0 && value >= min && value <= max) {
                 return value;
             }
         }
         return super.parseInteger(index, min, max);
+    }
+
+    /**
+     * Parses the digits before {@code end}, eight at a time and without a branch per digit. Returns
+     * -1 if a byte is no digit, or if a word would start before the buffer.
+     */
+    private static long parseDigits(byte[] buffer, int end, int digitCount) {
+        if (end < Long.BYTES) {
+            return -1;
+        }
+        long word = ByteArrays.getWord(buffer, end - Long.BYTES) ^ 0x3030303030303030L;
+        word &= -1L << (Byte.SIZE * Math.max(Long.BYTES - digitCount, 0));
+        if (((word | (word + 0x7676767676767676L)) & 0x8080808080808080L) != 0) {
+            return -1;
+        }
+        // Each step joins neighboring numbers: digits to pairs, pairs to fours, and fours to eight.
+        word = (word * 10 + (word >>> 8)) & 0x00ff00ff00ff00ffL;
+        word = (word * 100 + (word >>> 16)) & 0x0000ffff0000ffffL;
+        long value = (word * 10_000 + (word >>> 32)) & 0xffffffffL;
+        if (digitCount <= Long.BYTES) {
+            return value;
+        }
+        long leadingValue = parseDigits(buffer, end - Long.BYTES, digitCount - Long.BYTES);
+        return leadingValue < 0 ? -1 : leadingValue * 100_000_000 + value;
     }
 
     @Override
