@@ -2,6 +2,7 @@ package io.spotline.execution.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.api.ByteArrays;
 import java.util.Arrays;
 
 /**
@@ -167,11 +168,16 @@ public final class ByteWriter {
 
     /** Escapes 0 as 0, 255 and terminates with 0, 0, so that no encoding is a prefix of another. */
     public void writeOrderedByteArray(byte[] value) {
-        for (byte element : value) {
-            writeByte(element);
-            if (element == 0) {
-                writeByte((byte) -1);
+        int start = 0;
+        while (true) {
+            int end = ByteArrays.findByte(value, start, value.length, (byte) 0);
+            writeRawBytes(value, start, end - start);
+            if (end == value.length) {
+                break;
             }
+            writeByte((byte) 0);
+            writeByte((byte) -1);
+            start = end + 1;
         }
         writeShort((short) 0);
     }
