@@ -66,7 +66,10 @@ def prepare_case(benchmark: Benchmark, name: str, divisor: int) -> Case:
     workload = WORKLOADS[name]
     row_count = max(1, workload.row_count // divisor)
     return Case(
-        name, workload, row_count, prepare_suite_input(benchmark, workload.name, row_count)
+        name,
+        workload,
+        row_count,
+        prepare_suite_input(benchmark, workload.name, row_count),
     )
 
 
@@ -78,7 +81,10 @@ def run_spotline_cases(
         spotline.run_job(TRIVIAL.class_name, warm_up.input_directory, 1)
         for case in cases:
             class_name = case.workload.class_name
-            yield case, spotline.run_job(class_name, case.input_directory, case.row_count)
+            yield (
+                case,
+                spotline.run_job(class_name, case.input_directory, case.row_count),
+            )
 
 
 def run_duckdb_cases(
@@ -182,7 +188,11 @@ def main() -> int:
         "--peers", nargs="+", choices=PEERS, default=PEERS, help="the other engines"
     )
     parser.add_argument(
-        "--warm-ups", type=int, choices=range(10), default=0, help="untimed runs before each timed one"
+        "--warm-ups",
+        type=int,
+        choices=range(10),
+        default=0,
+        help="untimed runs before each timed one",
     )
     benchmark = Benchmark(parser)
     options = benchmark.options

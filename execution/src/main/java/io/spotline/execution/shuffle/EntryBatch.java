@@ -107,8 +107,8 @@ final class EntryBatch {
     }
 
     /**
-     * Loads the cache lines of the next entries. Their misses overlap in this loop, whereas each one
-     * would stall a reader, whose branches depend on the entry.
+     * Loads the cache lines of the next entries. Their misses overlap in this loop, whereas each
+     * one would stall a reader, whose branches depend on the entry.
      */
     private void prefetchEntries(int startIndex) {
         long[] references = group.references;

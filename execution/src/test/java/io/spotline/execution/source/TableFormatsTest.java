@@ -21,6 +21,8 @@ class TableFormatsTest {
     private record Scalars(
             long a, short b, Byte c, double d, Float e, boolean f, char g, DayOfWeek h, byte[] i) {}
 
+    private record Longs(long first, long second) {}
+
     private record Nested(List<String> names) {}
 
     @Test
@@ -40,6 +42,28 @@ class TableFormatsTest {
                                 'é',
                                 DayOfWeek.MONDAY,
                                 new byte[] {'A', 'C', 'G', 'T'}));
+    }
+
+    @Test
+    void parsesIntegersOfEveryLengthAndRejectsEveryOtherByte() throws IOException {
+        for (int length = 1; length <= 19; length++) {
+            String digits = "9081726354453627180".substring(0, length);
+            long value = Long.parseLong(digits);
+            String line = digits + "\t" + digits;
+            assertThat(
+                            new InMemoryObject(line + "\n" + line)
+                                    .readRecords(new TsvFormat<>(Longs.class)))
+                    .containsExactly(new Longs(value, value), new Longs(value, value));
+            for (int index = 0; index < length; index++) {
+                for (char other : "/:a\u007fé".toCharArray()) {
+                    StringBuilder invalid = new StringBuilder(digits);
+                    invalid.setCharAt(index, other);
+                    InMemoryObject object = new InMemoryObject("1234567890\t" + invalid);
+                    assertThatThrownBy(() -> object.readRecords(new TsvFormat<>(Longs.class)))
+                            .hasMessageContaining("expected an integer");
+                }
+            }
+        }
     }
 
     @Test
