@@ -30,7 +30,7 @@ def run_case(benchmark: Benchmark, checkout: Path, fleet: Fleet, case: Case) -> 
     with start_spotline(benchmark, fleet, launcher=launcher) as cluster:
         cluster.examples_jar = checkout / EXAMPLES_JAR.relative_to(REPOSITORY)
         if case.workload is not NIGHTLY:
-            warm_up = prepare_case(benchmark, TRIVIAL, 1)
+            warm_up = prepare_case(benchmark, "trivial", 1)
             cluster.run_job(TRIVIAL.class_name, warm_up.input_directory, 1)
         return cluster.run_job(
             case.workload.class_name, case.input_directory, case.row_count
@@ -58,9 +58,9 @@ def main() -> int:
     rows = []
     for name in benchmark.options.workloads:
         case = (
-            Case(NIGHTLY, 0, prepare_nightly_input(benchmark))
+            Case(name, NIGHTLY, 0, prepare_nightly_input(benchmark))
             if name == NIGHTLY.name
-            else prepare_case(benchmark, WORKLOADS[name], 1)
+            else prepare_case(benchmark, name, 1)
         )
         for fleet in [case.workload.fleet] if case.workload.fleet else benchmark.fleets:
             runs: dict[str, list[Run]] = defaultdict(list)

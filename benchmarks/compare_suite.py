@@ -4,7 +4,8 @@
 import statistics
 import sys
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Generator
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -49,6 +50,7 @@ class Case:
     input_directory: Path
 
 
+CaseRuns = Generator[tuple[Case, Run], None, None]
 RunsByEngineAndCase = dict[tuple[str, Case], list[Run]]
 TRIVIAL = Workload("trivial", "suite.TrivialJob", 1)
 WORKLOADS = {
@@ -75,7 +77,7 @@ def prepare_case(benchmark: Benchmark, name: str, divisor: int) -> Case:
 
 def run_spotline_cases(
     benchmark: Benchmark, fleet: Fleet, cases: list[Case]
-) -> Iterator[tuple[Case, Run]]:
+) -> CaseRuns:
     warm_up = prepare_case(benchmark, "trivial", 1)
     with start_spotline(benchmark, fleet) as spotline:
         spotline.run_job(TRIVIAL.class_name, warm_up.input_directory, 1)
@@ -87,17 +89,13 @@ def run_spotline_cases(
             )
 
 
-def run_duckdb_cases(
-    benchmark: Benchmark, fleet: Fleet, cases: list[Case]
-) -> Iterator[tuple[Case, Run]]:
+def run_duckdb_cases(benchmark: Benchmark, fleet: Fleet, cases: list[Case]) -> CaseRuns:
     with start_duckdb(benchmark, fleet) as duckdb:
         for case in cases:
             yield case, duckdb.run_job(case.workload.name, case.input_directory)
 
 
-def run_spark_cases(
-    benchmark: Benchmark, fleet: Fleet, cases: list[Case]
-) -> Iterator[tuple[Case, Run]]:
+def run_spark_cases(benchmark: Benchmark, fleet: Fleet, cases: list[Case]) -> CaseRuns:
     warm_up = prepare_case(benchmark, "trivial", 1)
     remaining_cases = list(cases)
     while remaining_cases:
@@ -133,19 +131,19 @@ def run_round(
         ]
         if not repeated_cases:
             continue
-        results = runners[engine](benchmark, fleet, repeated_cases)
-        for index, (case, run) in enumerate(results, start=1):
-            is_timed = index % (benchmark.options.warm_ups + 1) == 0
-            benchmark.record_run(
-                run,
-                case.input_directory,
-                workload=case.name,
-                rows=case.row_count,
-                engine=engine,
-                timed=is_timed,
-            )
-            if is_timed:
-                runs[engine, case].append(run)
+        with closing(runners[engine](benchmark, fleet, repeated_cases)) as results:
+            for index, (case, run) in enumerate(results, start=1):
+                is_timed = index % (benchmark.options.warm_ups + 1) == 0
+                benchmark.record_run(
+                    run,
+                    case.input_directory,
+                    workload=case.name,
+                    rows=case.row_count,
+                    engine=engine,
+                    timed=is_timed,
+                )
+                if is_timed:
+                    runs[engine, case].append(run)
 
 
 def summarize_cases(

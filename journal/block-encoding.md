@@ -48,3 +48,6 @@ GB of network without copies, and from 3 with two. On a network of 1 CPU-second 
 default favors the bad night, when copies are many and links are full.
 
 Packing uses `Long.compress` and `Long.expand`, which are single instructions on recent x86 processors. Others were not measured.
+
+On loopback it loses, so the default there stays `none`: `large` on 24 × 1 took 26.1 s and 565 slot-seconds, against 23.4 s and 480, with
+equal outputs (measured, one run each, on tmpfs).

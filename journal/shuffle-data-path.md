@@ -62,8 +62,59 @@ The file writes cost 4 CPU seconds per GB there, but 0.3 in a loop that rewrites
 The likely cause is the VM's first access to fresh pages. Recycling the files of deleted partitions is untried. The final code took
 327 CPU seconds on 8 threads with transparent huge pages, a difference that cannot be attributed to one change.
 
-## Prefetching sorted entries: dropped
+## Prefetching sorted entries: dropped at first
 
 The first access to a sorted entry takes about 5% of task time. Loading the next 64 entries in one loop should overlap those cache
 misses. Measured under load, reduce side, three runs each: 43, 50 and 56 ns per 17-byte row against 51, 59 and 59, but 163, 191 and
 207 ns per 177-byte row against 160, 188 and 190. Neither difference exceeds the noise.
+
+## Against DuckDB
+
+The aim was 1.2 times DuckDB's speed on three suite jobs, and 1.3 times the speed of 0.1.0 on the nightly pipeline. **Both were missed.**
+
+A profile of `aggregation` put 8 of 38 CPU-seconds in the first access to sorted entries. The experiment above had buckets of 270 KB, which
+fit in the L2 cache. These have 2.5 MB, and buckets grow with the input.
+
+Each change by itself, measured as thread CPU-seconds of `LocalRunner` on 4 threads. The variants ran at the same time on a loaded machine,
+three jobs each, and each row includes the kept rows above it.
+
+| change | `aggregation`, map | reduce | `skewed-join`, map of sales | join |
+| --- | --- | --- | --- | --- |
+| Before | 11.5, 8.7, 13.7 | 8.1, 7.9, 7.7 | 9.3, 8.6, 10.1 | 8.6, 10.2, 10.8 |
+| **Load the next 96 sorted entries in one loop: kept** | 11.5, 8.1, 10.5 | 5.6, 5.5, 5.9 | 8.5, 8.0, 9.1 | 7.5, 7.6, 9.1 |
+| **Find tabs and parse integers by word: kept** | 10.6, 8.0, 9.1 | 6.2, 5.2, 5.7 | 8.9, 7.8, 8.3 | 7.1, 7.6, 8.7 |
+| Load each staged record's page before the scatter: dropped | 12.7, 9.4, 14.3 | 5.3, 5.2, 5.0 | 9.5, 8.9, 10.1 | 7.3, 8.0, 10.1 |
+| That, and copies of a constant 32 bytes: dropped | 12.4, 9.0, 13.9 | 5.6, 4.9, 5.2 | 8.6, 8.4, 8.7 | 7.6, 8.0, 10.5 |
+
+The prefetch saves 30% of the reduce side. The parser's gain, about 5%, is no larger than the noise. Sort keys are now encoded by run instead
+of by byte, which took 1.2 of 83 CPU-seconds; that change was not timed alone.
+
+Measured on clusters, alternating with 0.1.0, in a VM that ran nothing else but had a busy host. Seconds, warm, on 8 × 3:
+
+| job | 0.1.0 | these changes | DuckDB |
+| --- | --- | --- | --- |
+| `sort` * | 3.98, 5.10, 3.76 | 4.36, 3.30, 3.06 | 4.04, 3.74, 3.24 |
+| `aggregation` | 2.45, 2.35, 1.97 | 2.35, 1.95, 1.98 | 1.86, 1.81, 1.61 |
+| `skewed-join` | 2.44, 2.35, 2.65 | 2.39, 2.20, 2.20 | 1.77, 1.63, 1.55 |
+| `iterative` * | 4.42, 4.70, 4.68 | 4.61, 3.76, 3.79 | |
+| `small-files` * | 0.28, 0.28, 0.22 | 0.37, 0.25, 0.22 | |
+| `trivial` * | 0.04, 0.04, 0.03 | 0.04, 0.05, 0.05 | |
+
+The rows with * ran with the six compiler threads described below. An earlier series, without them and the key encoding, showed no gain in
+wall time: `sort` 3.33, 3.11 and 4.60 against 4.17, 3.38 and 2.98, `aggregation` 1.89, 1.88 and 2.94 against 2.33, 1.92 and 1.81, `skewed-join` 1.86,
+1.95 and 2.91 against 2.68, 1.93 and 1.85, and the nightly pipeline on 24 × 1 23.1, 23.4 and 32.6 against 30.7, 23.0 and 24.9. The host delayed
+the slowest run on each side. Only the last stage of `sort` gained clearly: 20 to 30 slot-seconds against 27 to 43.
+
+- **Six compiler threads instead of two: dropped.** One run suggested 5%. Three more gave 2.54, 2.10 and 1.74 s for `aggregation` and 2.62, 1.94
+  and 2.47 s for `skewed-join`, which is no better than the table.
+- **DuckDB's sort depends on its query.** With a tie-breaker from the payload it took 5.4 s on the loaded machine. The comparison sorts by the key alone.
+- **The gates of task division are cheap, and stay.** In profiles, `PositionGate` and `OrdinalGate` took 0.1 of 31 CPU-seconds of `aggregation`, or
+  1 ns per row, and reading each key's prefix for the gate 0.4. On the nightly pipeline they took 1.5 of 590 together.
+
+What remains is spread thinly. Of `aggregation`'s 31 CPU-seconds, parsing takes 4, encoding and scattering 4, sorting and grouping 5, the functions
+and decoding 4, files and sockets 7, and compilation 4, because each job has new classes. The same tasks take 14 CPU-seconds in one JVM on 4
+threads, but 35 slot-seconds in the cluster; memory bandwidth, shared physical cores and warm-up are the suspects, and were not separated.
+On the nightly pipeline (590 CPU-seconds on the loaded machine), writing and deleting partitions and copies take 164, and compilation 92.
+
+Untried: operator classes cloned per stage, so that escape analysis removes the rows; and publishing a part file in a local directory by a
+link, where `sort` now spends about 7 CPU-seconds to verify, copy and delete it.
