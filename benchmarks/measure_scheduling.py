@@ -30,13 +30,14 @@ from spotline_runs import SpotlineCluster, start_spotline
 
 PACKAGE = "io.spotline.examples.scheduling"
 LINE_CASES = ["even", "scattered", "contiguous", "pipe"]
-CASES = [*LINE_CASES, "hash-chain", "stages", "union"]
+CASES = [*LINE_CASES, "hash-chain", "stages", "branches", "union"]
 LINE_COUNT = 100_000
 LINE_BYTES = 100
 HEAVY_LINE_COUNT = LINE_COUNT // 100
 CALIBRATION_ROUND_COUNT = 2_000_000
 HASH_CHAIN_ROWS_PER_SLOT = 67_000
 HASH_CHAIN_ROUND_COUNT = 50_000
+STAGES_PER_BRANCH = 4
 # Both are relative to the ideal time.
 LOSS_TIME_FRACTIONS = [0.25, 0.55, 0.85]
 OUTAGE_TIME_FRACTION = 0.05
@@ -114,7 +115,11 @@ class Experiment:
             return [self.create_line_case(name)]
         if name == "hash-chain":
             return [self.create_hash_chain_case()]
-        create_case = create_stages_case if name == "stages" else create_union_case
+        create_case = {
+            "stages": create_stages_case,
+            "branches": create_branches_case,
+            "union": create_union_case,
+        }[name]
         return [create_case(size) for size in self.options.plan_sizes]
 
     def create_line_case(self, name: str) -> Case:
@@ -262,6 +267,17 @@ def create_stages_case(stage_count: int) -> Case:
         "LongPlanJob",
         {"stages": stage_count},
         lambda output: output == f"{stage_count}\n".encode(),
+    )
+
+
+def create_branches_case(stage_count: int) -> Case:
+    # The union takes one stage.
+    branch_count = max(1, (stage_count - 1) // STAGES_PER_BRANCH)
+    return Case(
+        f"branches-{stage_count}",
+        "BranchedPlanJob",
+        {"branches": branch_count},
+        lambda output: list(map(int, output.split())) == list(range(branch_count)),
     )
 
 

@@ -65,6 +65,12 @@ class SchedulingJobsTest {
                 .containsExactly("0", "1", "2");
     }
 
+    @Test
+    void writesOneRowPerBranch() throws Exception {
+        assertThat(runJob(new BranchedPlanJob(), Map.of("branches", "3"), "indexes"))
+                .containsExactly("0", "1", "2");
+    }
+
     private static void checkKeys(List<String> keys) throws IOException {
         CheckHashChain.checkKeys(
                 new BufferedReader(new StringReader(String.join("\n", keys))), 50, 7, 4);
