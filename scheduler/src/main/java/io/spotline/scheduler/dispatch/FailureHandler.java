@@ -232,7 +232,8 @@ public final class FailureHandler {
 
     /**
      * Returns whether {@code task} may be leased to {@code worker} now. A retry waits for a worker
-     * without a failure in the task's stage, and with the fewest failures of this task.
+     * without a failure in the task's stage, and with the fewest failures of this task, unless an
+     * overdue attempt obstructs that worker.
      */
     boolean acceptsRetry(WorkerState worker, Task task) {
         return acceptsRetry(worker, task, null);
@@ -249,7 +250,7 @@ public final class FailureHandler {
         if (failures == null) {
             return true;
         }
-        if (outbox.getNowMicros() < failures.retryMicros) {
+        if (outbox.getNowMicros() < failures.retryMicros || worker.isObstructed(task)) {
             return false;
         }
         int suspicion = rankSuspicion(worker, task, failures);
@@ -258,8 +259,8 @@ public final class FailureHandler {
                         .noneMatch(
                                 other ->
                                         other != excludedWorker
-                                                && rankSuspicion(other, task, failures)
-                                                        < suspicion);
+                                                && rankSuspicion(other, task, failures) < suspicion
+                                                && !other.isObstructed(task));
     }
 
     private static int rankSuspicion(WorkerState worker, Task task, TaskFailures failures) {

@@ -24,6 +24,8 @@ public final class Speculator {
     /** The same bound in a stage without a finished task. */
     private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
 
+    private static final long MIN_OVERDUE_MICROS = 10_000_000;
+
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
@@ -117,10 +119,13 @@ public final class Speculator {
     private void markHangingAttempts(StageRun stage) {
         double minMicros = FIRST_TASK_HANGING_MICROS + HANGING_FACTOR * stage.results.maxTaskMicros;
         for (Attempt attempt : stage.attempts) {
-            if (attempt.hasStarted
-                    && !attempt.isBlocked
-                    && outbox.getNowMicros() - attempt.progressMicros > minMicros
-                    && isStraggling(attempt, stage.results.getMeanTaskMicros())) {
+            long elapsedMicros = outbox.getNowMicros() - attempt.progressMicros;
+            attempt.isOverdue =
+                    attempt.hasStarted
+                            && !attempt.isBlocked
+                            && elapsedMicros > MIN_OVERDUE_MICROS
+                            && isStraggling(attempt, stage.results.getMeanTaskMicros());
+            if (attempt.isOverdue && elapsedMicros > minMicros) {
                 attempts.markHanging(attempt);
             }
         }
@@ -206,7 +211,8 @@ public final class Speculator {
             if (worker.load >= worker.slotCount) {
                 return null;
             }
-            if (failures.acceptsJob(worker, attempt.task.stage.job)
+            if (!worker.isObstructed(attempt.task)
+                    && failures.acceptsJob(worker, attempt.task.stage.job)
                     && failures.acceptsDuplicate(worker, attempt)
                     && verifier.acceptsWorker(worker, attempt.task)) {
                 return worker;

@@ -79,7 +79,7 @@ public final class Attempts {
                         .setAttemptId(attempt.id)
                         .setKey(task.partition.createKey())
                         .setLayout(stage.layout)
-                        .setIsolated(task.failures != null && task.failures.needsIsolation)
+                        .setIsolated(attempt.isIsolated)
                         .addAllInputs(stage.inputEdges.computeRanges(task))
                         .setPriority((stage.isCompleted() ? REBUILD_PRIORITY : 0) - stage.depth);
         if (stage.plan.hasSource()) {

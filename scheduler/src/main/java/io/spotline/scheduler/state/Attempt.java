@@ -49,12 +49,19 @@ public final class Attempt {
     /** Whether the task no longer counts on this attempt to finish. */
     public boolean isHanging;
 
+    /** Whether the attempt has run so much longer than expected that it may never free its slot. */
+    public boolean isOverdue;
+
+    /** Whether the attempt runs only while no other does on its worker. */
+    public final boolean isIsolated;
+
     public Attempt(long id, Task task, WorkerState worker, Division.Gap gap, long nowMicros) {
         this.id = id;
         this.task = task;
         this.worker = worker;
         progressMicros = nowMicros;
         range = gap.range();
+        isIsolated = task.needsIsolation();
         extracts = gap.extracts();
         pieceIntervalMicros =
                 task.division == null || range.getFirst() == 0

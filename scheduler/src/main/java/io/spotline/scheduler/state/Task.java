@@ -48,6 +48,11 @@ public final class Task {
         return false;
     }
 
+    /** Returns whether the task is one of several suspects of a crash. */
+    public boolean needsIsolation() {
+        return failures != null && failures.needsIsolation;
+    }
+
     /** Returns whether an attempt that gets {@code extracts} reads partitions of earlier stages. */
     public boolean needsInputs(List<Piece> extracts) {
         return extracts.isEmpty() || !stage.readsOnlyExtracts();

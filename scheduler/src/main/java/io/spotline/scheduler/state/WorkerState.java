@@ -115,6 +115,17 @@ public final class WorkerState {
         return (double) storedBytes / diskBudgetBytes;
     }
 
+    /** Returns whether a new attempt of {@code task} would wait here for an overdue attempt. */
+    public boolean isObstructed(Task task) {
+        boolean hasOverdueAttempt = false;
+        boolean needsWait = load >= slotCount || task.needsIsolation();
+        for (Attempt attempt : attemptsById.values()) {
+            hasOverdueAttempt |= attempt.isOverdue;
+            needsWait |= attempt.isIsolated && !attempt.isBlocked;
+        }
+        return hasOverdueAttempt && needsWait;
+    }
+
     @Override
     public String toString() {
         return "worker " + Identifiers.formatId(id) + " in pool " + pool;

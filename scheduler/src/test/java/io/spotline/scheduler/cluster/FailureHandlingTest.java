@@ -106,6 +106,35 @@ class FailureHandlingTest {
     }
 
     @Test
+    void retriesOnAWorkerThatHasFailedIfTheOthersHang() {
+        startJob(3, 4);
+        cluster.finishTask(1);
+        List<Lease> hangingLeases = List.copyOf(cluster.leases).subList(0, 2);
+        hangingLeases.forEach(cluster::startTask);
+        cluster.failTask(cluster.leases.getLast(), FAILURE_KIND_WORKER, "disk full");
+
+        // The disk is full for 5 s, so the duplicates also prefer the other hanging worker.
+        for (int second = 0; second < 100 && !cluster.isCommitDecided(); second++) {
+            cluster.advanceTime(1_000_000);
+            for (Lease lease : List.copyOf(cluster.leases)) {
+                boolean hasFreeSlot =
+                        hangingLeases.stream()
+                                .filter(cluster.leases::contains)
+                                .noneMatch(hanging -> hanging.workerId() == lease.workerId());
+                if (hasFreeSlot && cluster.leases.contains(lease)) {
+                    if (second < 5) {
+                        cluster.failTask(lease, FAILURE_KIND_WORKER, "disk full");
+                    } else {
+                        cluster.finishTask(lease, 1);
+                    }
+                }
+            }
+        }
+
+        assertThat(cluster.isCommitDecided()).isTrue();
+    }
+
+    @Test
     void rebuildsTheLostInputOfAHangingAttempt() {
         startJob(1, 1);
         cluster.addWorker(2, 1);
