@@ -24,7 +24,11 @@ public final class Speculator {
     /** The same bound in a stage without a finished task. */
     private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
 
+    /** Retries stop waiting for the slot of a straggler after this time. */
     private static final long MIN_OVERDUE_MICROS = 10_000_000;
+
+    /** The same bound for any attempt in a stage without a finished task. */
+    private static final long FIRST_TASK_OVERDUE_MICROS = 30_000_000;
 
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
@@ -120,12 +124,16 @@ public final class Speculator {
         double minMicros = FIRST_TASK_HANGING_MICROS + HANGING_FACTOR * stage.results.maxTaskMicros;
         for (Attempt attempt : stage.attempts) {
             long elapsedMicros = outbox.getNowMicros() - attempt.progressMicros;
+            boolean isLong =
+                    attempt.hasStarted && !attempt.isBlocked && elapsedMicros > MIN_OVERDUE_MICROS;
+            boolean isStraggler =
+                    isLong && isStraggling(attempt, stage.results.getMeanTaskMicros());
             attempt.isOverdue =
-                    attempt.hasStarted
-                            && !attempt.isBlocked
-                            && elapsedMicros > MIN_OVERDUE_MICROS
-                            && isStraggling(attempt, stage.results.getMeanTaskMicros());
-            if (attempt.isOverdue && elapsedMicros > minMicros) {
+                    isStraggler
+                            || (isLong
+                                    && stage.results.count == 0
+                                    && elapsedMicros > FIRST_TASK_OVERDUE_MICROS);
+            if (isStraggler && elapsedMicros > minMicros) {
                 attempts.markHanging(attempt);
             }
         }
@@ -144,6 +152,11 @@ public final class Speculator {
 
     /** A sink's attempt that has left its slot to upload is still load, so it is not a queue. */
     private boolean isQueued(Attempt attempt) {
+        if (!attempt.hasStarted
+                && outbox.getNowMicros() - attempt.progressMicros > MIN_OVERDUE_MICROS
+                && attempt.worker.isObstructed(attempt.task)) {
+            return true;
+        }
         return !attempt.hasStarted
                 && attempt.worker.load > attempt.worker.slotCount
                 && (attempt.isPartial() || !attempt.task.stage.usesStore())

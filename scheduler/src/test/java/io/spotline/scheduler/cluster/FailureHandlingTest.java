@@ -135,6 +135,35 @@ class FailureHandlingTest {
     }
 
     @Test
+    void retriesOnAWorkerThatHasFailedIfTheOthersHangBeforeTheFirstResult() {
+        startJob(3, 3);
+        List.copyOf(cluster.leases).forEach(cluster::startTask);
+        Lease failedLease = cluster.leases.getLast();
+        cluster.advanceTime(40_000_000);
+
+        cluster.failTask(failedLease, FAILURE_KIND_WORKER, "disk full");
+        cluster.advanceTime(1_000_000);
+
+        assertThat(cluster.leases).map(Lease::workerId).containsExactlyInAnyOrder(1L, 2L, 3L);
+    }
+
+    @Test
+    void movesAnAttemptThatCannotStartBesideAHangingOne() {
+        cluster.addWorker(1, 2);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        // An isolated attempt waits like this, although its worker has a free slot.
+        Lease waitingLease = cluster.leases.getLast();
+        cluster.startTask(cluster.leases.getFirst());
+        cluster.addWorker(2, 1);
+
+        cluster.advanceTime(40_000_000);
+
+        assertThat(cluster.leases).map(Lease::workerId).containsExactly(1L, 2L);
+        assertThat(cluster.leases.getLast().task().getKey())
+                .isEqualTo(waitingLease.task().getKey());
+    }
+
+    @Test
     void rebuildsTheLostInputOfAHangingAttempt() {
         startJob(1, 1);
         cluster.addWorker(2, 1);
