@@ -21,6 +21,7 @@ public final class ProtectionPlanner {
     private static final int MAX_EVALUATED_STAGES = 64;
 
     private static final int EVALUATIONS_PER_JOB = 1000;
+    private static final long MIN_INTERVAL_MICROS = 20_000;
 
     /** Before its first forecast, a job is assumed to take this multiple of its age. */
     private static final double UNKNOWN_DURATION_FACTOR = 5;
@@ -34,6 +35,10 @@ public final class ProtectionPlanner {
     private final CheckpointPolicy checkpointPolicy;
     private final Outbox outbox;
     private long nextEvaluationMicros;
+
+    /** Each stage requests two evaluations, so those of a large plan keep the minimum interval. */
+    private long earliestEvaluationMicros;
+
     private @Nullable RevocationRates rates;
 
     public ProtectionPlanner(
@@ -55,7 +60,7 @@ public final class ProtectionPlanner {
     }
 
     public void requestEvaluation() {
-        nextEvaluationMicros = 0;
+        nextEvaluationMicros = earliestEvaluationMicros;
     }
 
     public double getUnannouncedRate() {
@@ -75,7 +80,11 @@ public final class ProtectionPlanner {
         double longestJobSeconds =
                 jobs.stream().mapToDouble(this::estimateJobSeconds).max().orElseThrow();
         nextEvaluationMicros =
-                nowMicros + (long) Math.max(20_000, longestJobSeconds * 1e6 / EVALUATIONS_PER_JOB);
+                nowMicros
+                        + (long)
+                                Math.max(
+                                        MIN_INTERVAL_MICROS,
+                                        longestJobSeconds * 1e6 / EVALUATIONS_PER_JOB);
         estimator.observeFleet(nowMicros, longestJobSeconds);
         RevocationRates rates = estimator.estimateRates();
         this.rates = rates;
@@ -102,6 +111,9 @@ public final class ProtectionPlanner {
                                     jobSeconds / levelCount),
                             nowMicros);
             List<StageRun> stages = selectStages(job);
+            if (stages.size() >= MAX_EVALUATED_STAGES) {
+                earliestEvaluationMicros = nowMicros + MIN_INTERVAL_MICROS;
+            }
             copyPolicy.chooseCopyCounts(stages, model, diskBudgetBytes);
             checkpointPolicy.chooseCheckpoints(job, stages, model);
         }
