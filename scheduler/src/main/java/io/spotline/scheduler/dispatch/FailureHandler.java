@@ -91,12 +91,24 @@ public final class FailureHandler {
             Task task, PositionRange range, WorkerState worker, Failure failure) {
         TaskFailures failures = getFailures(task);
         int faultCount = failures.taskFaults.addRange(range);
+        if (failures.taskFaultWorkerIds.isEmpty()) {
+            failures.firstTaskFaultMicros = outbox.getNowMicros();
+        }
         failures.taskFaultWorkerIds.add(worker.id);
+        // After a loss, only a broken worker may remain until the replacements register.
+        boolean expectsWorkers =
+                (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
+                        && outbox.getNowMicros() - failures.firstTaskFaultMicros
+                                < MIN_WORKER_FAULT_MICROS;
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
                 failures.taskFaultWorkerIds.size() >= MAX_TASK_FAULT_COUNT
-                        || fleet.getWorkersByLoad().stream()
-                                .allMatch(other -> failures.taskFaultWorkerIds.contains(other.id));
+                        || (!expectsWorkers
+                                && fleet.getWorkersByLoad().stream()
+                                        .allMatch(
+                                                other ->
+                                                        failures.taskFaultWorkerIds.contains(
+                                                                other.id)));
         if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }

@@ -24,6 +24,7 @@ public final class Fleet {
     private final NavigableSet<WorkerState> workersByLoad = new TreeSet<>(Fleet::compareLoad);
 
     private int slotCount;
+    private int maxWorkerCount;
     private int registrationCount;
 
     private static int compareLoad(WorkerState left, WorkerState right) {
@@ -45,6 +46,7 @@ public final class Fleet {
 
     public void removeWorker(WorkerState worker) {
         worker.isRegistered = false;
+        maxWorkerCount = Math.max(maxWorkerCount, workersById.size());
         workersById.remove(worker.id);
         workersByLoad.remove(worker);
         backoffWorkers.remove(worker);
@@ -71,6 +73,11 @@ public final class Fleet {
 
     public int getWorkerCount() {
         return workersById.size();
+    }
+
+    /** Returns whether more workers have been registered at an earlier time. */
+    public boolean hasShrunk() {
+        return workersById.size() < maxWorkerCount;
     }
 
     public int getSlotCount() {

@@ -18,6 +18,7 @@ public final class TaskFailures {
     public final FailedRanges taskFaults = new FailedRanges();
 
     public final Set<Long> taskFaultWorkerIds = new HashSet<>();
+    public long firstTaskFaultMicros;
     public int workerFaultCount;
     public final Map<Long, Integer> workerFaultCountsByWorkerId = new HashMap<>();
     public long firstWorkerFaultMicros;

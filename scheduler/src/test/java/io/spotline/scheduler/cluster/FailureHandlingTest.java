@@ -164,6 +164,22 @@ class FailureHandlingTest {
     }
 
     @Test
+    void waitsForReplacementsBeforeTheLastWorkerFailsTheJob() {
+        startJob(2, 1);
+        cluster.removeWorker(2);
+
+        for (int step = 0; step < 4; step++) {
+            cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+            cluster.advanceTime(1_000_000);
+            assertThat(cluster.findFailure()).isEmpty();
+        }
+        cluster.advanceTime(15_000_000);
+        cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+
+        assertThat(cluster.findFailure()).isPresent();
+    }
+
+    @Test
     void rebuildsTheLostInputOfAHangingAttempt() {
         startJob(1, 1);
         cluster.addWorker(2, 1);
