@@ -59,3 +59,6 @@ does not affect either reference job. [The local benchmarks](elastic-task-benchm
 - **Early estimates.** An attempt's first reports came while it shared its core with fetches, and put a 5 s task at 40 to 400 s. Most
   of HashChain's tasks were then protected as long ones: 78 of 235 GB of copies were pieces, and a simulated `crash` night took 743 s.
   Protection now waits until the attempt is 0.75 s old, and a rebuild uses the task's known time: 699 s for the same seed.
+- **Needless splits.** The same estimates divided short tasks into many parts, and the simulated nightly pipeline took 166.7 s against
+  156.6 s without division. Once a stage has results, an attempt's remaining time is now bounded by twice their mean or four times its
+  age: 156.9 s. Factors of (1, 4) and (1, 1) gave 156.4 s and 157.4 s, and HashChain took 554 to 555 s with all three.

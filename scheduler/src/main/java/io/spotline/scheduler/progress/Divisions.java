@@ -12,6 +12,7 @@ import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.StageResults;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the ranges and pieces of divided tasks, and sends each head its pieces. */
 public final class Divisions {
+    /** The remaining time of an attempt is at most the larger of these multiples. */
+    private static final double MAX_MEAN_FACTOR = 2;
+
+    private static final double MAX_AGE_FACTOR = 4;
+
     private final Set<Task> dividedTasks = new LinkedHashSet<>();
     private final Map<Task, List<Division.Gap>> gapsByTask = new LinkedHashMap<>();
     private final Lineage lineage;
@@ -59,8 +65,9 @@ public final class Divisions {
         Attempt attempt = worker.attemptsById.get(progress.getAttemptId());
         if (attempt != null) {
             long nowMicros = outbox.getNowMicros();
-            attempt.forecast.recordProgress(progress, nowMicros);
-            attempt.task.recordMeasurement(attempt, progress, nowMicros);
+            AttemptProgress boundedProgress = boundRemainder(attempt, progress, nowMicros);
+            attempt.forecast.recordProgress(boundedProgress, nowMicros);
+            attempt.task.recordMeasurement(attempt, boundedProgress, nowMicros);
         }
     }
 
@@ -219,5 +226,26 @@ public final class Divisions {
     public void removeJob(JobRun job) {
         dividedTasks.removeIf(task -> task.stage.job == job);
         gapsByTask.keySet().removeIf(task -> task.stage.job == job);
+    }
+
+    /**
+     * A young attempt's estimate can be many times too long, because it shares a core with fetches.
+     * Beyond the mean of the stage's finished tasks, its age therefore bounds it.
+     */
+    private static AttemptProgress boundRemainder(
+            Attempt attempt, AttemptProgress progress, long nowMicros) {
+        StageResults results = attempt.task.stage.results;
+        if (results.count == 0) {
+            return progress;
+        }
+        double maxMicros =
+                Math.max(
+                        Math.max(
+                                MAX_MEAN_FACTOR * results.getMeanTaskMicros(),
+                                (double) attempt.forecast.estimatedMicros),
+                        MAX_AGE_FACTOR * attempt.getSlotMicros(nowMicros));
+        return progress.toBuilder()
+                .setRemainingMicros(Math.min(progress.getRemainingMicros(), (long) maxMicros))
+                .build();
     }
 }
