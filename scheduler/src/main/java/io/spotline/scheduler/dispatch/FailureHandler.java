@@ -91,10 +91,10 @@ public final class FailureHandler {
             Task task, PositionRange range, WorkerState worker, Failure failure) {
         TaskFailures failures = getFailures(task);
         int faultCount = failures.taskFaults.addRange(range);
-        if (failures.taskFaultWorkerIds.isEmpty()) {
+        if (failures.taskFaultAddresses.isEmpty()) {
             failures.firstTaskFaultMicros = outbox.getNowMicros();
         }
-        failures.taskFaultWorkerIds.add(worker.id);
+        failures.taskFaultAddresses.add(formatAddress(worker));
         // After a loss, only a broken worker may remain until the replacements register.
         boolean expectsWorkers =
                 (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
@@ -102,16 +102,20 @@ public final class FailureHandler {
                                 < MIN_WORKER_FAULT_MICROS;
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
-                failures.taskFaultWorkerIds.size() >= MAX_TASK_FAULT_COUNT
+                failures.taskFaultAddresses.size() >= MAX_TASK_FAULT_COUNT
                         || (!expectsWorkers
                                 && fleet.getWorkersByLoad().stream()
                                         .allMatch(
                                                 other ->
-                                                        failures.taskFaultWorkerIds.contains(
-                                                                other.id)));
+                                                        failures.taskFaultAddresses.contains(
+                                                                formatAddress(other))));
         if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }
+    }
+
+    private static String formatAddress(WorkerState worker) {
+        return worker.peer.getHost() + ":" + worker.peer.getPort();
     }
 
     private void countWorkerFault(Task task, WorkerState worker, Failure failure) {

@@ -17,7 +17,9 @@ public final class TaskFailures {
 
     public final FailedRanges taskFaults = new FailedRanges();
 
-    public final Set<Long> taskFaultWorkerIds = new HashSet<>();
+    /** Addresses and not ids, because a broken worker that restarts gets a new id. */
+    public final Set<String> taskFaultAddresses = new HashSet<>();
+
     public long firstTaskFaultMicros;
     public int workerFaultCount;
     public final Map<Long, Integer> workerFaultCountsByWorkerId = new HashMap<>();

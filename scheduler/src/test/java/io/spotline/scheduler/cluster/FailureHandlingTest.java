@@ -180,6 +180,22 @@ class FailureHandlingTest {
     }
 
     @Test
+    void countsARestartedBrokenWorkerOnce() {
+        startJob(1, 1);
+
+        for (long workerId = 2; workerId <= 5; workerId++) {
+            cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+            var registration = cluster.createRegistration(workerId, 1);
+            registration.getPeerBuilder().setHost("host-1");
+            cluster.registerWorker(registration);
+            cluster.removeWorker(workerId - 1);
+            cluster.advanceTime(1_000_000);
+
+            assertThat(cluster.findFailure()).isEmpty();
+        }
+    }
+
+    @Test
     void rebuildsTheLostInputOfAHangingAttempt() {
         startJob(1, 1);
         cluster.addWorker(2, 1);

@@ -109,7 +109,7 @@ final class ScriptedCluster {
 
     Registration.Builder createRegistration(long workerId, int slotCount) {
         return Registration.newBuilder()
-                .setPeer(Peer.newBuilder().setWorkerId(workerId))
+                .setPeer(Peer.newBuilder().setWorkerId(workerId).setHost("host-" + workerId))
                 .setSlotCount(slotCount)
                 .setLeaderEpoch(leaderEpoch - 1)
                 .setPool("pool-" + workerId % 2);
