@@ -35,6 +35,48 @@ With these changes but the last, and the protection planner of 0.1.0:
 
 The planner ran even under `lineage`. It visited every frontier stage after each completion, and hashed the plan of every job.
 
+## `adaptive` against `lineage`
+
+`benchmarks/measure_scheduling.py --shape 6x1`, no faults, a new cluster per run, and every completed output checked. Wall seconds. The load changed
+by a factor of three between alternating runs, so some pairs ran simultaneously (*sim.*) to share it.
+
+| Build | Plan | Order | Load average | `adaptive` | `lineage` |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | chain of 2,000 | sim. | 164 | 32.5 | 30.8 |
+| 0.1.0 | branches, 2,000 | sim. | 212 | 20.5 | 10.4 |
+| 0.1.0 | union of 3,000 | | 77 | unfinished after 170 | not run |
+| d622b21, the new policy | chain of 2,000 | alternating | 35 to 123 | 17.1, 13.5, 25.9 | 11.4, 30.7, 20.4 |
+| d622b21 | chain of 20,000 | sim. | 168 | 170.3 | 152.8 |
+| 7873922, the bypass search as a loop | chain of 2,000 | sim. | 169 to 195 | 22.1, 20.7, 21.1 | 21.2, 19.9, 20.7 |
+| 7873922 | chain of 2,000 | alternating | 167 to 209 | 29.8, 20.6, 26.3 | 24.9, 28.2, 20.1 |
+| 7873922 | chain of 20,000 | alternating | 126, 112 | 166.7 | 138.7 |
+| 7873922 | branches, 2,000 | sim. | 212 | 10.8 | 10.8 |
+| 7873922 | branches, 2,000 | alternating | 128 to 144 | 3.8, 4.6, 4.5 | 3.4, 4.3, 3.6 |
+| 7873922 | branches, 20,000 | sim. | 196 | 22.2 | 20.4 |
+| 7873922 | branches, 20,000 | alternating | 129, 116 | 19.3 | 14.3 |
+| 7873922 | union of 3,000 | alternating | 143, 170 | 6.0 | 9.1 |
+| aef20d1, 20 ms between evaluations | chain of 2,000 | alternating | 156 to 192 | 26.8, 20.4, 20.9 | 20.6, 20.0, 26.8 |
+| aef20d1 | chain of 20,000 | sim. | 178 | 145.8 | 133.0 |
+| aef20d1 | branches, 2,000 | alternating | 167 to 202 | 7.0, 4.5, 4.4 | 5.8, 4.7, 3.6 |
+| aef20d1 | branches, 20,000 | alternating | 100 to 167 | 13.5, 14.7, 14.5 | 13.6, 16.2, 14.9 |
+| aef20d1 | branches, 20,000, profiled | sim. | 120 to 200 | 28.2 | 24.2 |
+| aef20d1 | union of 3,000 | alternating | 143 | 4.5 | 3.4 |
+
+- **A chain does not reproduce the problem.** 0.1.0 is only 1.06 times slower there, because one stage is in use at a time. The `branches`
+  case, a union of chains of four stages, gives 2.0, and was added for that reason.
+- **The new policy still missed 1.15 at 20,000 stages** in the alternating runs, with 1.20 and 1.35. Each stage requested two evaluations of up to 128 stages, on
+  the scheduler thread, which is the critical path of such a job.
+- **The bypass search of the checkpoint policy** took 1.1 of the planner's 3.1 CPU s in a chain of 5,000 (1.35 s under `lineage`), in nested
+  streams. It is now a loop with the same results. Its gain was not measured by itself.
+- **After an evaluation of 64 or more stages of one job, the next waits for 20 ms.** For 20,000 stages in branches, the planner fell from 3.2 to
+  0.56 CPU s (`lineage`: 1.46 to 0.33), and the scheduler thread from 6.8 to 4.3 (5.5 to 3.75). The cost is that a copy decision can come
+  20 ms later while such a job runs. Smaller plans are evaluated at once, as before.
+- With that, the ratios of medians are 0.96 to 1.10. Single pairs reach 1.3, as does the noise; an idle machine was not available.
+
+The load test at aef20d1, with prefetching, is in [docs/scale.md](../docs/scale.md#the-leader-measured): 10,783, 10,724 and 9,185 completions
+per second at load averages of 46 to 107. The new policy makes 150,000 to 185,000 copies there instead of over 2 million, so the
+test is lighter than at cb8636a. That commit gave 10,281 to 10,604 per second with 70 ms tasks and 13,518 to 13,699 with 50 ms, on an idle 8-core VM.
+
 ## What still grows
 
 - A pass visits each job a few times, without visiting its stages.
