@@ -149,11 +149,17 @@ The machine ran out of threads for some seconds, which caused the incomplete run
 | 23 | The wall time fell from `committing` to `completed`. | Live reports kept counting while the final one was replicated. | 49 of the 100 | `9f6e357` |
 | 24 | The compute time fell at a failover. | Replies were up to 1 s ahead of the replicated accounting. | 49 of the 100 | `9f6e357` |
 | 25 | **Completed outputs had wrong bytes.** That of 11035 lacked a range of about 450 input rows. | A head kept its fetched pieces after a later split. | 11003, 11016, 11022, 11032, 11035 | `5123584` |
-| 26 | **Completed outputs had a damaged row**, or a valid job failed with invalid UTF-8. | A `pipe`'s stdout file has no checksum. | 11181; 11011, 11158 | Open |
-| 27 | A job under `checkpoint-all` never ended. | An upload was retried forever on the worker with a wrong secret. | 11003, 11138, 11163 | `372ea4f`, not confirmed |
-| 28 | One crash failed a job. | A worker without the program had used up two of the task's three failures. | 11036 | `34a9f3d`, not confirmed |
-| 29 | A hanging command got no second attempt, and a crashing job beside it never ended. | Unknown. | 11116, 11195 | Perhaps `34a9f3d`, `0604d01` and `08bd7dc` |
+| 26 | **Completed outputs had a damaged row**, or a valid job failed with invalid UTF-8. | A `pipe`'s stdout file has no checksum. | 11181; 11011, 11158 | `5a93345` |
+| 27 | A job under `checkpoint-all` never ended. | An upload was retried forever on the worker with a wrong secret. | 11003, 11138, 11163 | `372ea4f` |
+| 28 | One crash failed a job. | A worker without the program had used up two of the task's three failures. | 11036 | `34a9f3d` |
+| 29 | A hanging command got no second attempt, and a crashing job beside it never ended. | Retries waited for the worker with the fewest failures, whose slots hanging commands held, and isolated attempts waited behind them. | 11116, 11195, 11346 | In part: `50ab0ed`, `0209e00`. Runs with four or five hanging commands still failed. |
+| 30 | Times fell after a recovery or an election among outdated disks. | Replies showed replicated accounting that was not in the decision log. | 9 of 48 at `5a93345`; 0 of 106 after the fix | `b2d4265` |
+| 31 | A worker without the program failed jobs. | For 4 s it was the only worker; or it restarted, and counted as three. | 11371; 11116 | `e97ad9d`; `7043b05` |
+| 32 | The compute time of a cancelled or failed job was too low. | It ended before the workers had reported to the new leader, or they had died. | 11341, 11374 | Open |
 
+- The fix of bug 26 passes the output through a thread that computes checksums. One task piping 1 GiB through `cat` had a median of 232 MB/s
+  (149 to 348) against 269 MB/s (202 to 371) before: 18 measurements each, alternating, at load averages above 100.
+- A wrong guess for bug 31 was to fail no job below its minimum of workers: such a job gets no leases anyway.
 - Bug 25 appeared in 5 of 34 complete runs before its fix, and in none of 100 after it.
 - The reference runs on one slot, because a cold JVM can make even a fast function slow enough to divide: three `chain` and
   `skewed_join` jobs were.
@@ -162,12 +168,12 @@ The machine ran out of threads for some seconds, which caused the incomplete run
 
 | Test changed since 0.1.0 | Verdict |
 | --- | --- |
-| `recoversByItselfWhenMostMembersCannotOpenTheirStorage` | **Weaker**: it restarts the members, instead of stopping the Raft servers of running ones. |
+| `recoversByItselfWhenMostMembersCannotOpenTheirStorage` | **Weaker**: it restarted the members, instead of stopping the Raft servers of running ones. `7cdbb8c` tests both. |
 | `orphanedManifestBlocksNoLaterJob` | One assertion less, that the cleanup deletes the orphan, which it no longer does by design. The rest is the same. |
 | `MemberRepairTest.isEmptyFragment` | As strict: it ignores only the new timestamp. |
 | `spreadsBroadcastOverConcurrentReaders` | Stricter: it counts the holder's copies. It now uses TLS instead of the loopback handshake. |
 | The billing ratio of `RecoveryIT` | Stricter, 10 ms instead of 5%, but it no longer lets the job end before both workers have registered again. |
-| `TRANSIENT_ERROR` of `RandomSchedule` | **Narrower**: a preemption skips the counting of worker faults and the quarantine. |
+| `TRANSIENT_ERROR` of `RandomSchedule` | **Narrower**: a preemption skips the counting of worker faults and the quarantine. `c66df7b` draws store and worker faults again, which showed that one broken worker could complete the count that fails a job. |
 
 ## Review of changed tests
 
