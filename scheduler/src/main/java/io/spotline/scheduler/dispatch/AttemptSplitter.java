@@ -287,7 +287,8 @@ public final class AttemptSplitter {
             double excessMicros =
                     candidate.remainingMicros
                             - Math.max((double) levelMicros, startMicros + minPartMicros);
-            if (excessMicros < minPartMicros) {
+            int maxPartCount = computeMaxPartCount(candidate);
+            if (excessMicros < minPartMicros || maxPartCount < 1) {
                 continue;
             }
             // Rounding down leaves an excess that is too small for a slot of its own.
@@ -297,7 +298,7 @@ public final class AttemptSplitter {
                                     attempt.forecast.divisibleCount,
                                     (long) (excessMicros / roomMicros + 0.75)),
                             1,
-                            Math.min(MAX_PART_COUNT, freeCount - slotIndex));
+                            Math.min(maxPartCount, freeCount - slotIndex));
             long partMicros = (long) Math.min(roomMicros, excessMicros / partCount);
             requestSplit(
                     attempt,
@@ -310,6 +311,22 @@ public final class AttemptSplitter {
         }
         Arrays.sort(busyMicros);
         return levelMicros;
+    }
+
+    /**
+     * A holder sends the whole input to each attempt of a task that is divided by ordinal. With n
+     * attempts that takes n * send + remaining / n, which is least at n = sqrt(remaining / send).
+     */
+    private int computeMaxPartCount(Candidate candidate) {
+        Task task = candidate.attempt.task;
+        if (task.stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_ORDINAL
+                || !task.stage.inputEdges.hasNarrowEdge()) {
+            return MAX_PART_COUNT;
+        }
+        double sendMicros =
+                1e6 * task.stage.inputEdges.estimateTaskBytes(task) * network.secondsPerByte() / 2;
+        double attemptCount = Math.sqrt(candidate.remainingMicros / Math.max(1, sendMicros));
+        return (int) Math.min(MAX_PART_COUNT, attemptCount - task.attempts.size());
     }
 
     /** Returns the time at which the candidates' work beyond it fills the slots' room before it. */

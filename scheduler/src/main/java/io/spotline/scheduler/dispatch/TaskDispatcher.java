@@ -32,6 +32,9 @@ public final class TaskDispatcher {
     /** Keeps a pass independent of the depth of a rebuild, whose lowest level comes first. */
     private static final int MAX_BLOCKED_STAGES = 128;
 
+    /** Each wave of leases waits once for the levels below it, so a rebuild should need few. */
+    private static final int BLOCKED_REBUILDS_PER_SLOT = 4;
+
     /** For each stage with a narrow input, the tasks whose input each worker held at the start. */
     private final Map<StageRun, Map<WorkerState, Deque<Task>>> localTasksByStage = new HashMap<>();
 
@@ -307,7 +310,7 @@ public final class TaskDispatcher {
      * does.
      */
     private void leaseBlockedRebuilds(JobRun job) {
-        int leaseBudget = fleet.getSlotCount();
+        int leaseBudget = BLOCKED_REBUILDS_PER_SLOT * fleet.getSlotCount();
         for (StageRun stage : job.runningStages) {
             leaseBudget -= stage.isCompleted() ? stage.attempts.size() : 0;
         }

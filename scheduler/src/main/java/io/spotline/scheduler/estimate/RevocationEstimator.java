@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
  * the expected job duration, so one configuration suits jobs of seconds and of hours.
  */
 public final class RevocationEstimator {
-    /** A burst takes this fraction of the fleet within the burst window. */
+    /** A burst takes this fraction of the fleet within its window, beyond the usual losses. */
     private static final double MIN_BURST_FRACTION = 0.15;
 
     private static final int MIN_BURST_COUNT = 4;
@@ -137,8 +138,8 @@ public final class RevocationEstimator {
         while (!unclassifiedLosses.isEmpty()
                 && unclassifiedLosses.getFirst().timeMicros() + windowMicros < nowMicros) {
             int lossCount = unclassifiedLosses.size();
-            double fraction = (double) lossCount / (lossCount + fleet.getWorkerCount());
-            if (lossCount >= MIN_BURST_COUNT && fraction >= MIN_BURST_FRACTION) {
+            int independentCount = estimateIndependentLossCount();
+            if (isBurst(lossCount - independentCount)) {
                 long recentMicros = nowMicros - (long) (BURST_END_FRACTION * (double) windowMicros);
                 if (unclassifiedLosses.stream()
                                         .filter(loss -> loss.timeMicros() > recentMicros)
@@ -150,24 +151,83 @@ public final class RevocationEstimator {
                                 > nowMicros) {
                     return;
                 }
-                if (2 * unclassifiedLosses.stream().filter(Loss::isAnnounced).count() > lossCount) {
-                    totals.setAnnouncedBurstCount(totals.getAnnouncedBurstCount() + 1);
-                } else {
-                    totals.setUnannouncedBurstCount(totals.getUnannouncedBurstCount() + 1);
+                for (int count = 0; count < independentCount; count++) {
+                    countIndependentLoss(unclassifiedLosses.removeFirst());
                 }
-                totals.setBurstShareSum(totals.getBurstShareSum() + fraction);
-                unclassifiedLosses.clear();
+                countBurst();
                 return;
             }
-            Loss loss = unclassifiedLosses.removeFirst();
-            PoolStatistics.Builder pool = getPool(loss.pool());
-            if (loss.isAnnounced()) {
-                pool.setAnnouncedCount(pool.getAnnouncedCount() + 1);
-            } else {
-                pool.setUnannouncedCount(pool.getUnannouncedCount() + 1);
-                recentUnannouncedCount++;
-            }
+            countIndependentLoss(unclassifiedLosses.removeFirst());
         }
+    }
+
+    /** Returns how many of the unclassified losses the rate outside bursts accounts for. */
+    private int estimateIndependentLossCount() {
+        if (unclassifiedLosses.isEmpty()) {
+            return 0;
+        }
+        double unclassifiedWorkerSeconds =
+                Math.max(0, observedMicros - unclassifiedLosses.getFirst().timeMicros())
+                        / 1e6
+                        * fleet.getWorkerCount();
+        double workerSeconds = 0;
+        double lossCount = 0;
+        for (PoolStatistics.Builder pool : statisticsByPool.values()) {
+            workerSeconds += pool.getWorkerSeconds();
+            lossCount += pool.getAnnouncedCount() + pool.getUnannouncedCount();
+        }
+        double classifiedWorkerSeconds =
+                Math.max(workerSeconds - unclassifiedWorkerSeconds, unclassifiedWorkerSeconds);
+        return (int)
+                Math.min(
+                        unclassifiedLosses.size(),
+                        lossCount * unclassifiedWorkerSeconds / (1 + classifiedWorkerSeconds));
+    }
+
+    private boolean isBurst(int lossCount) {
+        return lossCount >= MIN_BURST_COUNT
+                && computeFleetFraction(lossCount) >= MIN_BURST_FRACTION;
+    }
+
+    private double computeFleetFraction(int lossCount) {
+        return (double) lossCount / (lossCount + fleet.getWorkerCount());
+    }
+
+    private void countIndependentLoss(Loss loss) {
+        PoolStatistics.Builder pool = getPool(loss.pool());
+        if (loss.isAnnounced()) {
+            pool.setAnnouncedCount(pool.getAnnouncedCount() + 1);
+        } else {
+            pool.setUnannouncedCount(pool.getUnannouncedCount() + 1);
+            recentUnannouncedCount += computeRecentWeight(loss);
+        }
+    }
+
+    /** Counts all unclassified losses as one burst. */
+    private void countBurst() {
+        int lossCount = unclassifiedLosses.size();
+        if (2 * unclassifiedLosses.stream().filter(Loss::isAnnounced).count() > lossCount) {
+            totals.setAnnouncedBurstCount(totals.getAnnouncedBurstCount() + 1);
+        } else {
+            totals.setUnannouncedBurstCount(totals.getUnannouncedBurstCount() + 1);
+        }
+        totals.setBurstShareSum(totals.getBurstShareSum() + computeFleetFraction(lossCount));
+        unclassifiedLosses.clear();
+    }
+
+    /** Returns the unclassified losses without notice that are expected to be outside a burst. */
+    private List<Loss> listPendingLosses() {
+        int independentCount = estimateIndependentLossCount();
+        boolean isBurst = isBurst(unclassifiedLosses.size() - independentCount);
+        return unclassifiedLosses.stream()
+                .limit(isBurst ? independentCount : Long.MAX_VALUE)
+                .filter(loss -> !loss.isAnnounced())
+                .toList();
+    }
+
+    private double computeRecentWeight(Loss loss) {
+        double ageSeconds = Math.max(0, observedMicros - loss.timeMicros()) / 1e6;
+        return Math.exp(-ageSeconds / (RECENT_WINDOW_FRACTION * jobSeconds));
     }
 
     /** A pool is risky if its long-term rate is high, or if it is being reclaimed right now. */
@@ -219,15 +279,19 @@ public final class RevocationEstimator {
             unannouncedCount += pool.getUnannouncedCount();
         }
         double exposureSeconds = workerSeconds + PRIOR_JOBS_PER_LOSS * jobSeconds;
-        double longTermRate = (unannouncedCount + 1) / exposureSeconds;
+        // The worker-seconds include the time of the unclassified losses, so the counts must too.
+        List<Loss> pendingLosses = listPendingLosses();
+        double recentCount =
+                recentUnannouncedCount
+                        + pendingLosses.stream().mapToDouble(this::computeRecentWeight).sum();
+        double longTermRate = (unannouncedCount + pendingLosses.size() + 1) / exposureSeconds;
         // With few losses on record the long-term rate has little weight, so a bad run shows
         // early.
         double weight = Math.min(LONG_TERM_WEIGHT, recentWorkerSeconds * longTermRate * 3);
         double unannouncedRate =
                 weight == 0
                         ? longTermRate
-                        : (recentUnannouncedCount + weight)
-                                / (recentWorkerSeconds + weight / longTermRate);
+                        : (recentCount + weight) / (recentWorkerSeconds + weight / longTermRate);
         // A drain saves the data in use, but not all that a rebuild would read.
         double observedBurstCount =
                 totals.getUnannouncedBurstCount() + 0.5 * totals.getAnnouncedBurstCount();

@@ -39,6 +39,7 @@ public final class CopyPolicy {
                 stage.copies.chosenCount = Math.max(1, policy.getFixedCopyCount());
                 replicator.setCopyCount(stage, policy.getFixedCopyCount());
             }
+            stage.copies.needsParallelRepair = model.needsParallelRepair(stage);
             model.updateRisk(stage);
         }
         for (StageRun stage : stages.reversed()) {
@@ -107,6 +108,9 @@ public final class CopyPolicy {
                             .putInputs(
                                     "copy_backlog_seconds",
                                     model.estimateTransferSeconds(model.copyBacklogBytes()))
+                            .putInputs(
+                                    "spare_copy_capacity_share",
+                                    model.estimateSpareCapacityFraction(stage.job))
                             .putInputs("seconds_per_copy", model.estimateCopySeconds(stage))
                             .putInputs(
                                     "copy_cpu_seconds_per_gb",
@@ -191,7 +195,7 @@ public final class CopyPolicy {
 
     /**
      * Repairs a stage behind the frontier while rebuilds would read it often enough to pay for
-     * that.
+     * that, and the stages in the frontier leave capacity for it.
      */
     private void chooseRepair(StageRun stage, CostModel model) {
         StageRisk risk = stage.risk;
@@ -214,6 +218,10 @@ public final class CopyPolicy {
             }
         }
         if (stage.isFrontier()) {
+            return;
+        }
+        if (model.estimateSpareCapacityFraction(stage.job) == 0) {
+            replicator.setCopyCount(stage, 0);
             return;
         }
         int copyCount = Math.max(1, stage.copies.chosenCount);

@@ -5,6 +5,7 @@ import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.DivisionCost;
 import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.state.CheckpointState;
+import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.StageRisk;
 import io.spotline.scheduler.state.StageRun;
 import java.util.function.ToDoubleFunction;
@@ -40,6 +41,9 @@ record CostModel(
 
     /** Repairs and late joiners spread a stage over more groups than the ideal. */
     private static final double GROUP_COUNT_FACTOR = 2;
+
+    /** Groups that a burst breaks more often than this are not worth their slower repairs. */
+    private static final double MAX_GROUP_LOSS_PROBABILITY = 0.9;
 
     /** The time to notice a loss and to plan its repair, as a fraction of a stage's duration. */
     private static final double REPAIR_DELAY_FRACTION = 0.05;
@@ -84,8 +88,39 @@ record CostModel(
     }
 
     /**
+     * Returns the fraction of the copy throughput that remains after second copies of the job's
+     * output, at the rate at which the job has written so far.
+     */
+    double estimateSpareCapacityFraction(JobRun job) {
+        double workSeconds = Math.max(1, job.usefulMicros) / 1e6 / slotCount;
+        return Math.max(
+                0,
+                1
+                        - parameters.baseTrafficFactor()
+                                * estimateTransferSeconds((double) job.writtenBytes)
+                                / workSeconds);
+    }
+
+    /**
+     * Returns whether the stage's bytes take too long, on links or CPUs, for repairs within groups,
+     * and groups would not survive a burst either.
+     */
+    boolean needsParallelRepair(StageRun stage) {
+        double byteCount = stage.results.estimateStoredBytes();
+        double copySeconds =
+                Math.max(
+                        byteCount * copyCost.secondsPerByte() / slotCount,
+                        estimateTransferSeconds(byteCount));
+        return copySeconds > parameters.maxGroupCopyFraction() * estimateWorkSeconds(stage)
+                && computeBurstPartitionLossProbability(
+                                stage, Math.max(2, stage.copies.targetCount))
+                        > MAX_GROUP_LOSS_PROBABILITY;
+    }
+
+    /**
      * Returns the number of holders that the stage can have before its consumers have read it. A
-     * second holder is served before the backlog, and further ones after it.
+     * second holder is served before the backlog, and further ones after it, from the spare
+     * capacity.
      */
     int countTimelyCopies(StageRun stage) {
         double byteCount = 1 + stage.results.estimateStoredBytes();
@@ -100,10 +135,11 @@ record CostModel(
                                 - byteCount * stage.copies.holderCount / stage.partitions.size());
         double freeSeconds =
                 Math.max(
-                        0,
-                        seconds
-                                - estimateTransferSeconds(
-                                        Math.max(0, copyBacklogBytes - plannedBytes)));
+                                0,
+                                seconds
+                                        - estimateTransferSeconds(
+                                                Math.max(0, copyBacklogBytes - plannedBytes)))
+                        * estimateSpareCapacityFraction(stage.job);
         double copySeconds = Math.max(1e-9, estimateTransferSeconds(byteCount));
         return (int) Math.max(2, heldCount + freeSeconds / copySeconds);
     }

@@ -14,6 +14,10 @@ package io.spotline.scheduler.policy;
  *     use has a longer one. With 1, two such stages would each wait for the other to be copied.
  * @param minGainFraction the gain for which a choice changes, which stops it from oscillating
  * @param totalLossFraction the fraction of bursts that no number of copies survives
+ * @param baseTrafficFactor the traffic of second copies and their repairs, as a multiple of the
+ *     bytes that the job writes. journal/fewer-bytes.md has the simulations for this and the next.
+ * @param maxGroupCopyFraction the longest time for one copy of a stage, as a fraction of its work,
+ *     with which its copies stay in groups
  */
 record PolicyParameters(
         int maxCopyCount,
@@ -22,6 +26,9 @@ record PolicyParameters(
         double repairGainFactor,
         double bypassWeight,
         double minGainFraction,
-        double totalLossFraction) {
-    static final PolicyParameters DEFAULT = new PolicyParameters(10, 0.15, 3, 0.2, 0.7, 0.15, 0.1);
+        double totalLossFraction,
+        double baseTrafficFactor,
+        double maxGroupCopyFraction) {
+    static final PolicyParameters DEFAULT =
+            new PolicyParameters(10, 0.15, 3, 0.2, 0.7, 0.15, 0.1, 2, 0.1);
 }

@@ -1,13 +1,16 @@
 package io.spotline.scheduler.state;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** The copies to and from one worker. */
 public final class CopyEndpoint {
     /** A copy that has not started. Lower ranks start first. */
-    public record PlannedCopy(Partition partition, int rank, long sequenceNumber)
+    public record PlannedCopy(
+            Partition partition, WorkerState destination, int rank, long sequenceNumber)
             implements Comparable<PlannedCopy> {
         @Override
         public int compareTo(PlannedCopy other) {
@@ -29,5 +32,15 @@ public final class CopyEndpoint {
     /** The later of the end of the last incoming copy and the start of the oldest one. */
     public long busySinceMicros;
 
+    /** The copies to this worker that wait in the {@link #outgoingQueue} of a source. */
+    public final Set<PlannedCopy> waitingCopies = new LinkedHashSet<>();
+
+    /** An element is obsolete if its destination's {@link #waitingCopies} lacks it. */
+    public final PriorityQueue<PlannedCopy> outgoingQueue = new PriorityQueue<>();
+
     public int outgoingCount;
+    public long outgoingBytes;
+
+    /** The size of the copies to this worker that are planned and have not arrived. */
+    public long plannedBytes;
 }

@@ -95,6 +95,10 @@ public final class JobRun {
     public long savedCheckpointBytes;
     public int repairCount;
     public long usefulMicros;
+
+    /** The stored size of the first results of all tasks, except those of sinks. */
+    public long writtenBytes;
+
     public double nextForecastSeconds;
 
     /** The stage in use after which the policy's next evaluation continues. */

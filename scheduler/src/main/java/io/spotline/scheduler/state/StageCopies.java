@@ -11,6 +11,9 @@ public final class StageCopies {
     /** The limit of {@link #chosenCount}, lowered while a small fleet has to hold the stage. */
     public int maxCount = Integer.MAX_VALUE;
 
+    /** Whether the repair of one worker's partitions would take too long from a single source. */
+    public boolean needsParallelRepair;
+
     /** The sum of the partitions' holder counts. */
     public int holderCount;
 

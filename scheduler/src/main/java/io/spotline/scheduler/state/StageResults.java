@@ -40,6 +40,7 @@ public final class StageResults {
         maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
         spilledBytes += info.getSpilledBytes();
         addHeavyBuckets(info.getHeavyBucketsList());
+        stage.job.writtenBytes += stage.isSink() ? 0 : info.getStoredBytes();
         stage.job.usefulMicros += info.getComputeMicros();
         if (++count == stage.partitions.size()) {
             stage.job.advancedStages.add(stage);

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * minimizes the probability that any is lost. Each stage arranges the workers in a ring that
  * alternates between pools, and cuts the ring into groups of its copy count. All partitions of one
  * producer stay within its group, so a loss needs one of few groups to fail as a whole.
+ *
+ * <p>A group repairs a lost member at the speed of one link. Where that is too slow, and the copies
+ * are too few to survive a burst anyway, each goes to any worker with a short backlog.
  */
 public final class CopyPlacement {
     /** Copies leave room for task output, and those of older stages also for newer copies. */
@@ -31,6 +34,14 @@ public final class CopyPlacement {
 
     /** Bounds the search when most disks are full. */
     private static final int MAX_CANDIDATE_COUNT = 64;
+
+    /** With this many copies, a large burst takes a whole group almost certainly. */
+    private static final int MAX_SCATTERED_COPY_COUNT = 3;
+
+    private static final int SAMPLED_CANDIDATE_COUNT = 8;
+
+    /** The weight of stored bytes against planned bytes, which evens out the holders' load. */
+    private static final double STORED_BYTES_WEIGHT = 0.02;
 
     private static final class Ring {
         final List<WorkerState> workers = new ArrayList<>();
@@ -65,6 +76,7 @@ public final class CopyPlacement {
     }
 
     private final Map<StageRun, Ring> ringsByStage = new HashMap<>();
+    private final Random sampleRandom = new Random(0);
     private final Fleet fleet;
     private final RevocationEstimator estimator;
 
@@ -93,6 +105,37 @@ public final class CopyPlacement {
     /** Returns a worker for one more copy of an available partition, or null if none suits. */
     @Nullable WorkerState chooseDestination(Partition partition) {
         Ring ring = ringsByStage.computeIfAbsent(partition.stage, this::createRing);
+        WorkerState destination =
+                partition.stage.copies.needsParallelRepair
+                                && partition.getTargetCopyCount() <= MAX_SCATTERED_COPY_COUNT
+                        ? sampleDestination(partition, ring.workers)
+                        : null;
+        return destination != null ? destination : chooseGroupMember(partition, ring);
+    }
+
+    /** Returns the least loaded of a few random workers, in another pool if possible. */
+    private @Nullable WorkerState sampleDestination(
+            Partition partition, List<WorkerState> workers) {
+        String sourcePool = partition.holders.getFirst().pool;
+        return sampleRandom
+                .ints(
+                        workers.isEmpty() ? 0 : SAMPLED_CANDIDATE_COUNT,
+                        0,
+                        Math.max(1, workers.size()))
+                .mapToObj(workers::get)
+                .filter(worker -> acceptsCopy(worker, partition))
+                .min(
+                        Comparator.<WorkerState, Boolean>comparing(
+                                        worker -> estimator.isPoolRisky(worker.pool))
+                                .thenComparing(worker -> worker.pool.equals(sourcePool))
+                                .thenComparingDouble(
+                                        worker ->
+                                                worker.copies.plannedBytes
+                                                        + STORED_BYTES_WEIGHT * worker.storedBytes))
+                .orElse(null);
+    }
+
+    private @Nullable WorkerState chooseGroupMember(Partition partition, Ring ring) {
         int groupSize = partition.getTargetCopyCount();
         int firstIndex = ring.getIndex(partition.holders.getFirst()) / groupSize * groupSize;
         // The copy must finish before the holder's revocationMicros, so it may go to any group.
@@ -111,10 +154,7 @@ public final class CopyPlacement {
                             : 1 + 2 * ring.workers.size() / MAX_CANDIDATE_COUNT;
             WorkerState worker =
                     ring.workers.get((firstIndex + offset * stride) % ring.workers.size());
-            if (worker.acceptsData()
-                    && hasRoom(worker, partition)
-                    && !partition.holders.contains(worker)
-                    && !partition.plannedHolders.contains(worker)) {
+            if (acceptsCopy(worker, partition)) {
                 if (!estimator.isPoolRisky(worker.pool)) {
                     return worker;
                 }
@@ -122,6 +162,13 @@ public final class CopyPlacement {
             }
         }
         return fallback;
+    }
+
+    private static boolean acceptsCopy(WorkerState worker, Partition partition) {
+        return worker.acceptsData()
+                && hasRoom(worker, partition)
+                && !partition.holders.contains(worker)
+                && !partition.plannedHolders.contains(worker);
     }
 
     static boolean hasRoom(WorkerState worker, Partition partition) {

@@ -18,14 +18,17 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings each partition up to its stage's copy count. First copies, repair and drain are the same
- * step, because a holder with a notice does not count. Each destination pulls a few copies at a
- * time, those at greatest risk first.
+ * step, because a holder with a notice does not count. Each worker sends and receives a few copies
+ * at a time, those at greatest risk first. A copy whose holders are all busy waits for one of them,
+ * while its destination continues with other copies.
  */
 public final class Replicator {
     private static final int MAX_RETRY_COUNT = 2000;
@@ -41,6 +44,8 @@ public final class Replicator {
 
     /** Partitions for which no destination was found or a copy failed, until the next retry. */
     private final Set<Partition> deferredPartitions = new LinkedHashSet<>();
+
+    private final Set<WorkerState> freedSources = new LinkedHashSet<>();
 
     private final CopyPlacement placement;
     private final CopyBatcher batcher;
@@ -92,11 +97,16 @@ public final class Replicator {
     public void withdrawDestination(WorkerState worker) {
         worker.copies.queue.forEach(copy -> dropPlan(copy.partition(), worker));
         worker.copies.queue.clear();
+        worker.copies.waitingCopies.forEach(copy -> dropPlan(copy.partition(), worker));
+        worker.copies.waitingCopies.clear();
         abandonCopies(worker, _ -> true);
     }
 
     /** Replans the copies that are being read from a worker that is gone, without their timeout. */
     public void withdrawSource(WorkerState worker) {
+        for (PlannedCopy copy; (copy = takeWaitingCopy(worker)) != null; ) {
+            enqueueCopy(copy);
+        }
         for (Partition partition : worker.partitions) {
             for (WorkerState destination : partition.plannedHolders) {
                 abandonCopies(destination, copy -> copy.source() == worker);
@@ -125,6 +135,8 @@ public final class Replicator {
             endpoint.incomingBytes -= partition.storedBytes;
             batcher.addDestination(destination);
             copy.source().copies.outgoingCount--;
+            copy.source().copies.outgoingBytes -= partition.storedBytes;
+            freedSources.add(copy.source());
             removePlan(partition, destination);
             (replansAtOnce ? changedPartitions : deferredPartitions).add(partition);
         }
@@ -134,12 +146,37 @@ public final class Replicator {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
             planCopies(partition);
         }
+        freedSources.forEach(this::resumeCopies);
+        freedSources.clear();
         for (WorkerState destination : batcher.takeDueDestinations()) {
             CopyEndpoint endpoint = destination.copies;
-            while (!endpoint.queue.isEmpty() && hasCapacity(endpoint)) {
-                startCopy(endpoint.queue.remove().partition(), destination, endpoint);
+            while (!endpoint.queue.isEmpty() && canReceive(destination)) {
+                startCopy(endpoint.queue.remove());
             }
         }
+    }
+
+    private void resumeCopies(WorkerState source) {
+        for (PlannedCopy copy; canSend(source) && (copy = takeWaitingCopy(source)) != null; ) {
+            if (canReceive(copy.destination())) {
+                startCopy(copy);
+            } else {
+                enqueueCopy(copy);
+            }
+        }
+    }
+
+    private static @Nullable PlannedCopy takeWaitingCopy(WorkerState source) {
+        PlannedCopy copy;
+        do {
+            copy = source.copies.outgoingQueue.poll();
+        } while (copy != null && !copy.destination().copies.waitingCopies.remove(copy));
+        return copy;
+    }
+
+    private void enqueueCopy(PlannedCopy copy) {
+        copy.destination().copies.queue.add(copy);
+        batcher.addDestination(copy.destination());
     }
 
     private void planCopies(Partition partition) {
@@ -164,18 +201,28 @@ public final class Replicator {
             partition.plannedHolders =
                     ImmutableLists.addElement(partition.plannedHolders, destination);
             backlogBytes += partition.storedBytes;
-            destination.copies.queue.add(new PlannedCopy(partition, rank++, sequenceNumber++));
-            batcher.addDestination(destination);
+            destination.copies.plannedBytes += partition.storedBytes;
+            enqueueCopy(new PlannedCopy(partition, destination, rank++, sequenceNumber++));
         }
     }
 
-    private static boolean hasCapacity(CopyEndpoint endpoint) {
-        int activeCount = endpoint.incomingById.size();
-        return activeCount < MIN_ACTIVE_COPIES
-                || (activeCount < MAX_ACTIVE_COPIES && endpoint.incomingBytes < MAX_ACTIVE_BYTES);
+    private static boolean canReceive(WorkerState worker) {
+        return hasCapacity(worker.copies.incomingById.size(), worker.copies.incomingBytes);
     }
 
-    private void startCopy(Partition partition, WorkerState destination, CopyEndpoint endpoint) {
+    private static boolean canSend(WorkerState worker) {
+        return hasCapacity(worker.copies.outgoingCount, worker.copies.outgoingBytes);
+    }
+
+    private static boolean hasCapacity(int activeCount, long activeBytes) {
+        return activeCount < MIN_ACTIVE_COPIES
+                || (activeCount < MAX_ACTIVE_COPIES && activeBytes < MAX_ACTIVE_BYTES);
+    }
+
+    private void startCopy(PlannedCopy copy) {
+        Partition partition = copy.partition();
+        WorkerState destination = copy.destination();
+        CopyEndpoint endpoint = destination.copies;
         if (partition.stage.job.isEnding
                 || partition.holders.isEmpty()
                 || partition.holders.contains(destination)
@@ -190,8 +237,14 @@ public final class Replicator {
                 source = holder;
             }
         }
+        if (!canSend(source)) {
+            endpoint.waitingCopies.add(copy);
+            source.copies.outgoingQueue.add(copy);
+            return;
+        }
         long transferId = outbox.createId();
         source.copies.outgoingCount++;
+        source.copies.outgoingBytes += partition.storedBytes;
         if (endpoint.incomingById.isEmpty()) {
             endpoint.busySinceMicros = outbox.getNowMicros();
         }
@@ -228,10 +281,14 @@ public final class Replicator {
         job.stages.forEach(placement::removeStage);
         deferredPartitions.removeIf(partition -> partition.stage.job == job);
         for (WorkerState worker : workers) {
-            worker.copies.queue.stream()
-                    .filter(copy -> copy.partition().stage.job == job)
-                    .forEach(copy -> removePlan(copy.partition(), worker));
-            worker.copies.queue.removeIf(copy -> copy.partition().stage.job == job);
+            Predicate<PlannedCopy> isOfJob = copy -> copy.partition().stage.job == job;
+            for (var copies : List.of(worker.copies.queue, worker.copies.waitingCopies)) {
+                copies.stream()
+                        .filter(isOfJob)
+                        .forEach(copy -> removePlan(copy.partition(), worker));
+                copies.removeIf(isOfJob);
+            }
+            worker.copies.outgoingQueue.removeIf(isOfJob);
             abandonCopies(worker, copy -> copy.partition().stage.job == job);
         }
     }
@@ -240,6 +297,7 @@ public final class Replicator {
         partition.plannedHolders =
                 ImmutableLists.removeElement(partition.plannedHolders, destination);
         backlogBytes -= partition.storedBytes;
+        destination.copies.plannedBytes -= partition.storedBytes;
     }
 
     /** Returns the size of the copies that are planned and have not arrived. */
