@@ -1,0 +1,52 @@
+# Elastic tasks on one machine
+
+The question was whether [elastic tasks](elastic-tasks.md) keep 24 slots busy on jobs with little input, and whether they slow the
+jobs that are bound by data. All figures are measured, on tmpfs, and every output was checked. No run called for a change to the scheduler.
+
+## Jobs with little input
+
+`measure_scheduling.py --seed 11` on 24 × 1 at commit 0209e00, 1,000 CPU-seconds, on a VM with 32 vCPUs that ran nothing else.
+
+| case | wall, seconds | task seconds | ÷ ideal | splits |
+| --- | --- | --- | --- | --- |
+| `scattered` | 44.29, 43.90 | 1031, 1025 | 1.037, 1.028 | 184, 151 |
+| `contiguous` | 44.23, 43.95, 43.82 | 1037, 1030, 1029 | 1.032, 1.025, 1.022 | 76, 86, 81 |
+| `pipe` | 48.23, 47.38, 47.65 | 1117, 1095, 1100 | 1.057, 1.038, 1.044 | 85, 68, 66 |
+| `pipe`, losses | 57.34, 57.42, 56.97 | 1205, 1198, 1192 | 1.256, 1.258, 1.248 | 92, 110, 102 |
+
+- With losses, the time is 1.21, 1.21 and 1.20 times the fastest run without, and the command hashed 1.087, 1.088 and 1.076 times the
+  input's lines. The three runs have the same trace, with 36 revocations, and no revocation history.
+- The ideal time of `pipe` includes the start of a JVM per batch. Against the command's hashing alone, 43.1 s, the ratios are 1.10 to 1.12.
+- The series' time limit ended the third run of `scattered`. The expected output of `contiguous` had taken minutes, because three of
+  the reference's chunks held half of the work.
+- 0.1.0 ran once per case on the same machine, at 100 CPU-seconds: `even` 6.79 s (1.58 times its ideal), `scattered` 7.19 s (1.68),
+  `contiguous` 53.5 s (12.5) and `pipe` 9.95 s (1.55). Fixed costs weigh ten times more at that size, so only `contiguous` is a fair comparison.
+
+Earlier runs on a loaded machine, with seed 7, one each:
+
+| run | without losses, seconds | with losses | command's work |
+| --- | --- | --- | --- |
+| `pipe`, 8 × 1, 200 CPU-seconds, batches of 40 kB | 33.0 (1.02 times the ideal) | 46.0 | 1.100 |
+| `pipe`, 24 × 1, 1,000 CPU-seconds | 61.4 (1.04) | 72.7 | 1.074 |
+| 0.1.0, 100 CPU-seconds: `even`, `scattered`, `contiguous` | 8.05 (1.62), 8.51 (1.84), 57.9 (12.0) | | |
+
+The guess that the losses would need a change to `PiecePolicy` was wrong for a cold start. A cluster with a long history without
+losses may decide against copies of pieces; that was not measured.
+
+## The nightly pipeline against 0.1.0
+
+`compare_releases.py --workloads nightly --seed 11` at `large`, commit 7873922, in alternating runs. Steal is the CPU-seconds for which the
+VM waited for its host, during the run and its setup.
+
+| fleet | 0.1.0, seconds (steal) | new, seconds (steal) | task seconds, 0.1.0 and new |
+| --- | --- | --- | --- |
+| 24 × 1 | 39.6 (142) | 32.8 (201) | 849, 653 |
+| 24 × 1 | 32.4 (162) | 34.4 (227) | 656, 686 |
+| 24 × 1 | 25.4 (13) | 24.8 (1) | 533, 507 |
+| 8 × 3 | 32.4 (198) | 33.2 (170) | 673, 664 |
+| 8 × 3 | 28.8 (95) | 31.4 (165) | 598, 631 |
+| 8 × 3 | 22.2 (0) | 22.0 (0) | 468, 454 |
+
+The two pairs on a quiet host are equal within 2%. The new medians are 1% and 9% higher, but in those pairs it had more steal, so the
+series excludes only a large regression. A run has 4 to 19 splits. With scratch on a virtual disk, 0.1.0 took 55 to 59 s and commit 5d9250b
+56 to 62 s; the cause of that slowdown of both was not isolated. [The suite's runs](shuffle-data-path.md#against-duckdb) are recorded with the data path.
