@@ -30,21 +30,21 @@ levels takes 10 s, and the next loss comes after 2.4 s.
 
 ## Result
 
-Seconds, as the mean overhead times the time without faults. *Before* is commit d622b21. *After* has seeds 101 to 108, which were not used for tuning.
+Wall seconds, mean and worst of seeds 101 to 108, which were not used for tuning. *Before* is commit d622b21.
 
-| | Before | After: mean, worst | ÷ floor | ÷ better ideal | Copied, before and after |
+| | Before | After | ÷ floor | ÷ better ideal | Copied, before and after |
 | --- | --- | --- | --- | --- | --- |
-| Compressed, `peak` | 310 (4 seeds) | 254, 271 | 2.3 | 1.5 | 272, 172 GB |
-| Compressed, `crash` | 474 (4 seeds) | 305, 331 | 2.7 | 1.5 | 389, 273 GB |
-| Raw, `peak` | 586 (seed 1) | 362, 400 | 3.0 | 1.8 | 489, 299 GB |
-| Raw, `crash` | 653 (seed 1) | 522, 580 | 4.3 | 2.1 | 484, 473 GB |
+| Compressed, `peak` | 312, 345 | 257, 275 | 2.3 | 1.5 | 252, 172 GB |
+| Compressed, `crash` | 423, 473 | 315, 342 | 2.8 | 1.6 | 372, 272 GB |
+| Raw, `peak` | 524, 589 | 361, 399 | 3.0 | 1.8 | 445, 299 GB |
+| Raw, `crash` | 638, 671 | 526, 584 | 4.3 | 2.2 | 501, 473 GB |
 
-Overhead counts billed time, so these products are 2% to 5% below the wall times; the raw *Before* cells are wall times. The compressed
-profile misses `peak` narrowly and is at the limit under `crash`. The raw one misses both.
+The compressed profile misses `peak` narrowly, and meets `crash` on average but not on every night. The raw one misses both.
 
 HashChain on 100 machines under `crash` is unchanged: a mean overhead of 1.151 before and 1.149 after, over 64 seeds. Single seeds move by
 up to 0.07 in either direction. The nightly pipeline at `large` on 24 workers (S = 425) went from 1.68, 2.05 and 2.91 to 1.47, 1.97 and 2.69
-under `steady`, `peak` and `crash`.
+under `steady`, `peak` and `crash`. The full-size night was not compared; a reduced one (40 workers, 1 Gbit/s, no division, worst of 3 seeds)
+went from 1.094 to 1.092 under `peak`, and from 1.141 to 1.094 under `crash`.
 
 ## Changes
 
@@ -91,7 +91,7 @@ the next stage and delays its second copies. Decoding would fetch 10 shards for 
 **Two-level shuffles** (computed) replace 100 requests per task by about 20, and send each byte twice. With 0.1.0's 1.1 million requests that
 saves 1,800 CPU-seconds and costs 3,000 (compressed) or 5,100. They pay only for slices under 100 KB, the bytes that cost as much as a request.
 
-**Encoding** is the candidate that won: it alone takes `peak` from 362 s to 254 s, and `crash` from 522 s to 305 s.
+**Encoding** is the candidate that won: it alone takes `peak` from 361 s to 257 s, and `crash` from 526 s to 315 s.
 
 ## Wrong guesses
 
