@@ -1,7 +1,7 @@
 # Elastic tasks on one machine
 
 The question was whether [elastic tasks](elastic-tasks.md) keep 24 slots busy on jobs with little input, and whether they slow the
-jobs that are bound by data. All figures are measured, on tmpfs, and every output was checked. No run called for a change to the scheduler.
+jobs that are bound by data. All figures are measured, on tmpfs, and the outputs were right, with one gap noted below. No run called for a change to the scheduler.
 
 ## Jobs with little input
 
@@ -9,6 +9,7 @@ jobs that are bound by data. All figures are measured, on tmpfs, and every outpu
 
 | case | wall, seconds | task seconds | ÷ ideal | splits |
 | --- | --- | --- | --- | --- |
+| `even` | 43.27, 43.35, 43.36 | 1023, 1026, 1026 | 1.015, 1.017, 1.017 | 49, 49, 50 |
 | `scattered` | 44.29, 43.90 | 1031, 1025 | 1.037, 1.028 | 184, 151 |
 | `contiguous` | 44.23, 43.95, 43.82 | 1037, 1030, 1029 | 1.032, 1.025, 1.022 | 76, 86, 81 |
 | `pipe` | 48.23, 47.38, 47.65 | 1117, 1095, 1100 | 1.057, 1.038, 1.044 | 85, 68, 66 |
@@ -17,7 +18,8 @@ jobs that are bound by data. All figures are measured, on tmpfs, and every outpu
 - With losses, the time is 1.21, 1.21 and 1.20 times the fastest run without, and the command hashed 1.087, 1.088 and 1.076 times the
   input's lines. The three runs have the same trace, with 36 revocations, and no revocation history.
 - The ideal time of `pipe` includes the start of a JVM per batch. Against the command's hashing alone, 43.1 s, the ratios are 1.10 to 1.12.
-- The series' time limit ended the third run of `scattered`. The expected output of `contiguous` had taken minutes, because three of
+- The series' time limit ended the third run of `scattered`, so the result of its output checks was not printed.
+  The expected output of `contiguous` had taken minutes, because three of
   the reference's chunks held half of the work.
 - 0.1.0 ran once per case on the same machine, at 100 CPU-seconds: `even` 6.79 s (1.58 times its ideal), `scattered` 7.19 s (1.68),
   `contiguous` 53.5 s (12.5) and `pipe` 9.95 s (1.55). Fixed costs weigh ten times more at that size, so only `contiguous` is a fair comparison.
