@@ -21,6 +21,7 @@ import io.spotline.scheduler.dispatch.AttemptSplitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
+import io.spotline.scheduler.dispatch.HangBreaker;
 import io.spotline.scheduler.dispatch.Prefetcher;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
@@ -99,6 +100,7 @@ public final class ClusterScheduler implements Scheduler {
     private final TaskDispatcher dispatcher;
     private final Prefetcher prefetcher;
     private final Speculator speculator;
+    private final HangBreaker hangBreaker;
     private final Divisions divisions;
     private final GapDispatcher gapDispatcher;
     private final AttemptSplitter splitter;
@@ -166,6 +168,7 @@ public final class ClusterScheduler implements Scheduler {
                         failures,
                         outbox);
         speculator = new Speculator(fleet, attempts, failures, verifier, splitter, outbox);
+        hangBreaker = new HangBreaker(fleet, attempts, outbox);
 
         workerEvents =
                 new WorkerEvents(
@@ -468,6 +471,7 @@ public final class ClusterScheduler implements Scheduler {
         hasBacklog |= dispatcher.dispatchTasks(runningJobs);
         splitter.requestSplits(runningJobs, hasBacklog);
         speculator.launchDuplicates(runningJobs, planner.getUnannouncedRate());
+        hangBreaker.cancelHangingAttempt(runningJobs);
         prefetcher.sendHints(runningJobs, hasBacklog);
         checkpoints.startTransfers(activeJobs);
         replicator.startCopies();

@@ -19,7 +19,7 @@ public final class Speculator {
     private static final long MIN_STRAGGLER_MICROS = 500_000;
 
     /** An attempt that takes this multiple of the stage's longest finished task may be hanging. */
-    private static final double HANGING_FACTOR = 4;
+    static final double HANGING_FACTOR = 4;
 
     /** The same bound in a stage without a finished task. */
     private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;

@@ -27,6 +27,9 @@ public final class Task {
     /** Whether an attempt has shown that the task must run undivided. */
     public boolean isIndivisible;
 
+    /** How many attempts were cancelled because they seemed to hang. */
+    public int hangCancellationCount;
+
     /** What attempts have reported about the whole task; null for most tasks. */
     private @Nullable Measurement measurement;
 

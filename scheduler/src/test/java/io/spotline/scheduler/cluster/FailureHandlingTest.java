@@ -148,6 +148,48 @@ class FailureHandlingTest {
     }
 
     @Test
+    void completesJobWhoseHangingAttemptsHoldEverySlot() {
+        startJob(2, 6);
+        cluster.finishTask(1);
+        List<Lease> hangingLeases = List.of(findFirstLease(1), findFirstLease(2));
+        hangingLeases.forEach(cluster::startTask);
+
+        for (int second = 0; second < 100 && !cluster.isCommitDecided(); second++) {
+            cluster.advanceTime(1_000_000);
+            for (Lease lease : List.copyOf(cluster.leases)) {
+                boolean hasFreeSlot =
+                        hangingLeases.stream()
+                                .filter(cluster.leases::contains)
+                                .noneMatch(hanging -> hanging.workerId() == lease.workerId());
+                if (hasFreeSlot && cluster.leases.contains(lease)) {
+                    cluster.finishTask(lease, 1);
+                }
+            }
+        }
+
+        assertThat(cluster.isCommitDecided()).isTrue();
+    }
+
+    @Test
+    void keepsTheOnlyAttemptOfALongLastTask() {
+        startJob(1, 2);
+        cluster.finishTask(1);
+        Lease longLease = findFirstLease(1);
+        cluster.startTask(longLease);
+
+        cluster.advanceTime(1_000_000_000);
+
+        assertThat(cluster.leases).containsExactly(longLease);
+    }
+
+    private Lease findFirstLease(long workerId) {
+        return cluster.leases.stream()
+                .filter(lease -> lease.workerId() == workerId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
     void movesAnAttemptThatCannotStartBesideAHangingOne() {
         cluster.addWorker(1, 2);
         cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);

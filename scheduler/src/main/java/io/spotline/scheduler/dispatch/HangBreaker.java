@@ -1,0 +1,95 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Frees a slot when every running attempt of the cluster may be hanging, because second attempts
+ * then have no slot or hang too.
+ */
+public final class HangBreaker {
+    private static final long SCAN_INTERVAL_MICROS = 2_000_000;
+    private static final long MIN_HANGING_MICROS = 30_000_000;
+
+    /** Each cancellation multiplies a task's timeout by this, so one that is only slow finishes. */
+    private static final double BACKOFF_FACTOR = 4;
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+    private final Outbox outbox;
+    private long nextScanMicros;
+
+    public HangBreaker(Fleet fleet, Attempts attempts, Outbox outbox) {
+        this.fleet = fleet;
+        this.attempts = attempts;
+        this.outbox = outbox;
+    }
+
+    /** Cancels at most one attempt: the newest, which is a duplicate if there is one. */
+    public void cancelHangingAttempt(List<JobRun> jobs) {
+        if (outbox.getNowMicros() < nextScanMicros) {
+            return;
+        }
+        nextScanMicros = outbox.getNowMicros() + SCAN_INTERVAL_MICROS;
+        List<Attempt> hangingAttempts = new ArrayList<>();
+        boolean hasWaitingTask = false;
+        for (JobRun job : jobs) {
+            hasWaitingTask |= !job.runnableStages.isEmpty();
+            for (StageRun stage : job.runningStages) {
+                for (Attempt attempt : stage.attempts) {
+                    if (attempt.isBlocked) {
+                        continue;
+                    }
+                    if (!attempt.hasStarted) {
+                        hasWaitingTask = true;
+                    } else if (mayHang(attempt)) {
+                        hangingAttempts.add(attempt);
+                    } else {
+                        return;
+                    }
+                }
+            }
+        }
+        boolean needsSlot =
+                hasWaitingTask || (hangingAttempts.size() > 1 && fleet.getWorkerCount() > 1);
+        if (needsSlot && !hangingAttempts.isEmpty()) {
+            Attempt newest =
+                    Collections.max(
+                            hangingAttempts,
+                            Comparator.comparingLong(attempt -> attempt.progressMicros));
+            newest.task.hangCancellationCount++;
+            outbox.logMessage(
+                    newest.task.stage.job.id,
+                    "cancelling partition "
+                            + newest.task.index
+                            + " of "
+                            + newest.task.stage
+                            + " on "
+                            + newest.worker
+                            + ": no running task makes progress");
+            attempts.cancelAttempt(newest);
+        }
+    }
+
+    /** Without a finished task in its stage, nothing tells a hanging attempt from a long one. */
+    private boolean mayHang(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        double timeoutMicros =
+                Math.max(
+                                MIN_HANGING_MICROS,
+                                Speculator.HANGING_FACTOR * stage.results.maxTaskMicros)
+                        * Math.pow(BACKOFF_FACTOR, attempt.task.hangCancellationCount);
+        long sinceMicros = Math.max(attempt.progressMicros, attempt.forecast.itemStartMicros);
+        return stage.results.count > 0
+                && attempt.worker.reachesStore
+                && outbox.getNowMicros() - sinceMicros > timeoutMicros;
+    }
+}
