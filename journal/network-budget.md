@@ -48,3 +48,49 @@ The nightly pipeline on 100 simulated machines, worst overhead of 4 seeds:
 | --- | --- | --- |
 | `peak` | 4.14 | 3.37 |
 | `crash` | 4.65 | 3.99 |
+
+## Bursts of other sizes and lengths
+
+HashChain on 100 simulated machines, on `steady` nights (seeds 6001 to 6003) with one silent burst at 4,500 s, on random workers that
+return after 90 to 240 s. Cells are the worst overhead of three nights, under `adaptive` and `copies-3`. Every bill was under 0.31.
+
+| Share of the fleet | Within 1 s | Within 60 s | Within 300 s |
+| --- | --- | --- | --- |
+| 20% | 1.085, 1.113 | 1.083, 1.115 | 1.078, 1.114 |
+| 50% | 1.133, 1.140 | 1.130, 1.141 | 1.130, 1.151 |
+| 80% | 1.204, 1.222 | 1.203, 1.222 | 1.205, 1.216 |
+
+## Real runs and the simulator
+
+HashChain on 100 machines. A first run had division and the measured copy cost, but the old formulas and the needless pieces: 24 stages
+under `crash` (seed 7302, one burst) took 423 s, and copied 154 GB. With the new policy (d622b21), all 45 stages copied 157 to 162 GB;
+docs/scale.md has those runs. They miss the target of 1.36 times the ideal time by 5% and 6%. Beyond the failure-free 550 s, seed 7301
+spent about 75 s on copies and single losses, and 85 s in the two bursts, each of which rebuilt three or four levels with half a fleet.
+
+HashChain on 800 simulated machines (`--data-scale 8 --store-bandwidth 96`) takes 696 s without faults, 966 s under `peak`, and 1,145 s and
+1,097 s under `crash`, against targets of 622 s without faults and 786 s under `crash`. I therefore did not start 800 real machines.
+
+## Links at full size
+
+The default scenario at d622b21, seed 5001. Cells are wall seconds and copied TB. Without faults the job takes 9,758 s at 10 Gbit/s,
+10,400 s at 2.5 and 11,575 s at 1.
+
+| Gbit/s | Trace | `adaptive` | `copies-2` | `copies-3` |
+| --- | --- | --- | --- | --- |
+| 10 | `calm` | 10,082, 341 | 9,935, 191 | not run |
+| 10 | `steady` | 10,415, 473 | 10,347, 224 | not run |
+| 10 | `peak` | 10,947, 530 | 11,085, 279 | 11,041, 509 |
+| 10 | `crash` | 11,619, 783 | 12,192, 300 | 11,741, 554 |
+| 2.5 | `steady` | 11,887, 486 | 11,646, 225 | 11,739, 432 |
+| 2.5 | `peak` | 12,295, 527 | 12,587, 265 | 12,212, 498 |
+| 2.5 | `crash` | 13,165, 719 | 13,507, 302 | 13,245, 540 |
+| 1 | `steady` | 15,833, 531 | 15,499, 231 | 15,698, 438 |
+| 1 | `peak` | 16,692, 552 | 16,450, 248 | 16,766, 468 |
+| 1 | `crash` | 18,746, 711 | 19,216, 298 | 20,115, 564 |
+
+`adaptive` is within 2.2% of the best of these. At 1 Gbit/s even `steady` takes 34% longer than no faults, whatever the copy count, which I
+have not explained. The goal of 300 TB under `crash` is far off: on this network a copy costs only 2.5 CPU-seconds per GB, so the policy
+buys many. `copies-2` copies 300 TB.
+
+HashChain's own profile (`--data-scale 2200`, an ideal time of 4,640 s) takes 4,997 s without faults, and 6,226 s with 505 TB of copies
+under one `crash` night.
