@@ -52,3 +52,13 @@ VM waited for its host, during the run and its setup.
 The two pairs on a quiet host are equal within 2%. The new medians are 1% and 9% higher, but in those pairs it had more steal, so the
 series excludes only a large regression. A run has 4 to 19 splits. With scratch on a virtual disk, 0.1.0 took 55 to 59 s and commit 5d9250b
 56 to 62 s; the cause of that slowdown of both was not isolated. [The suite's runs](shuffle-data-path.md#against-duckdb) are recorded with the data path.
+
+## A second comparison with 0.1.0
+
+`compare_releases.py --workloads sort-spill nightly --shape 8x3 --seed 11` at commit 5f500fd, three alternating runs on tmpfs with under 6 s
+of steal each, and equal digests. The ranges overlap, so this excludes only a large regression.
+
+| Job | 0.1.0, seconds | 5f500fd, seconds |
+| --- | --- | --- |
+| `sort-spill`, 40 million rows, 2 × 4 | 9.69, 6.74, 6.57 | 6.37, 7.28, 6.36 |
+| Nightly pipeline at `large`, 8 × 3 | 27.08, 23.17, 23.36 | 22.86, 20.91, 27.08 |

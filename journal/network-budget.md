@@ -94,3 +94,9 @@ buys many. `copies-2` copies 300 TB.
 
 HashChain's own profile (`--data-scale 2200`, an ideal time of 4,640 s) takes 4,997 s without faults, and 6,226 s with 505 TB of copies
 under one `crash` night.
+
+## The nightly pipeline on real machines
+
+With the changes of [fewer bytes](fewer-bytes.md), `peak` took 315 s on 100 machines, where the simulator predicts 246 s from
+[the failure-free run's report](reports/nightly-100-none.json). The policy still gave one copy to stages 4 and 7, of 22 and 32 GB. Stages 3 to
+8 had 2,495 of the 2,590 rebuilds, and stage 8 took 121 s. The job's 329 GB of records were stored as 178 GB. `crash` was not run.
