@@ -356,6 +356,58 @@ class CheckTest(unittest.TestCase):
         self.final_report |= {"state": "cancelled", "compute_seconds": 0}
         self.assert_violation("accounting", "compute_seconds=0")
 
+    def lose_compute_time(self) -> tuple[ProcessEvent, ProcessEvent]:
+        """The task ends at 11.5, its leader at 12, its worker at 12.2; epoch 2 starts at 12.5."""
+        self.final_report |= {"state": "cancelled", "compute_seconds": 0}
+        for decision in self.decisions[1:]:
+            decision.leader_epoch = 2
+        leader_stop = ProcessEvent("coordinator0-2", "stop", 12)
+        worker_stop = ProcessEvent("worker0-1", "stop", 12.2)
+        self.events += [leader_stop, worker_stop]
+        return leader_stop, worker_stop
+
+    def test_accepts_compute_time_lost_with_leader_and_worker(self) -> None:
+        self.lose_compute_time()
+        for state in ("cancelled", "failed"):
+            self.final_report["state"] = state
+            self.assertNotIn("accounting", find_violations(History(self.events)))
+
+    def test_rejects_lost_compute_time_of_completed_job(self) -> None:
+        self.lose_compute_time()
+        self.final_report["state"] = "completed"
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
+    def test_rejects_lost_compute_time_if_worker_outlives_takeover(self) -> None:
+        _, worker_stop = self.lose_compute_time()
+        worker_stop.time = 12.6
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
+    def test_rejects_lost_compute_time_without_coordinator_kill(self) -> None:
+        leader_stop, _ = self.lose_compute_time()
+        self.events.remove(leader_stop)
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
+    def test_rejects_lost_compute_time_after_follower_kill(self) -> None:
+        self.lose_compute_time()
+        reply = create_call("get", 12.1, "running")
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10", reply)
+
+    def test_rejects_lost_compute_time_before_accounting_interval(self) -> None:
+        self.lose_compute_time()
+        event = TaskEvent("job", "probe-read", 1, "end", 10.9, "worker0-1")
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10", event)
+
+    def test_rejects_lost_compute_time_of_repeated_task(self) -> None:
+        self.lose_compute_time()
+        self.events.append(ProcessEvent("worker1-3", "start", 0))
+        event = TaskEvent("job", "probe-read", 0, "end", 13.5, "worker1-3")
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10", event)
+
+    def test_rejects_lost_compute_time_of_job_that_ended_earlier(self) -> None:
+        self.lose_compute_time()
+        self.decisions[0].records.append(self.decisions[-1].records.pop())
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
     def test_rejects_decreasing_times(self) -> None:
         self.saved_report.reports[0] |= {"wall_seconds": 8, "compute_seconds": 2}
         self.assert_violation("monotonic_times", "wall_seconds fell from 8")

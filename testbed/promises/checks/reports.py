@@ -3,15 +3,19 @@
 import math
 from collections import deque
 from collections.abc import Iterator
+from itertools import pairwise
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline
+from promises.history import TaskEvent
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
 # The leader probes the store for 3.5 s, and 1.5 s of slack.
 OUTAGE_DETECTION_SECONDS = 5
 WALL_TIME_TOLERANCE_SECONDS = 1
+# The leader replicates each job's accounting at this interval.
+ACCOUNTING_INTERVAL_SECONDS = 1
 ROUNDING_SECONDS = 1e-6
 DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
 
@@ -121,10 +125,46 @@ def check_monotonic_times(timeline: Timeline) -> Iterator[str]:
         yield from find_decreasing_time(job, "compute_seconds")
 
 
+def list_leader_outages(timeline: Timeline) -> list[tuple[float, float]]:
+    """Return the periods without job reports from a coordinator's end to the next leader epoch."""
+    takeover_times = [
+        timeline.decision_writes[decision.number].start
+        for previous, decision in pairwise(timeline.decisions)
+        if decision.leader_epoch > previous.leader_epoch
+        and decision.number in timeline.decision_writes
+    ]
+    outages = []
+    for process, start in timeline.end_times.items():
+        end = min((time for time in takeover_times if time > start), default=None)
+        if (
+            process.startswith("coordinator")
+            and end is not None
+            and not any(
+                call.reports and start < call.start and call.end < end
+                for call in timeline.calls
+            )
+        ):
+            outages.append((start, end))
+    return outages
+
+
+def is_compute_time_lost(
+    timeline: Timeline, job: Job, event: TaskEvent, outages: list[tuple[float, float]]
+) -> bool:
+    """Whether the leader died before replicating `event`, and its worker before the next leader."""
+    return job.get_final_state() != "completed" and any(
+        start - ACCOUNTING_INTERVAL_SECONDS < event.time
+        and timeline.end_times.get(event.process, math.inf) < end
+        and start < job.get_earliest_time("ended")
+        for start, end in outages
+    )
+
+
 def check_accounting(timeline: Timeline) -> Iterator[str]:
     """Wall time agrees with the clients' clock, and compute time with the task log."""
     clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
     tolerance = WALL_TIME_TOLERANCE_SECONDS + 2 * max(clock_steps, default=0)
+    outages = list_leader_outages(timeline)
     for job in timeline.jobs:
         state = job.get_final_state()
         if state not in TERMINAL_STATES:
@@ -140,12 +180,15 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
             default=-math.inf,
         )
         finish_times: dict[tuple[int, int], float] = {}
+        accounted_tasks: set[tuple[int, int]] = set()
         for event in job.task_events:
             task = (job.find_stage(event.operator), event.partition_index)
             if event.step == "end" and (
                 state == "completed" or event.time < cutoff_time
             ):
                 finish_times[task] = min(event.time, finish_times.get(task, math.inf))
+                if not is_compute_time_lost(timeline, job, event, outages):
+                    accounted_tasks.add(task)
         min_wall_seconds = (
             max(finish_times.values(), default=0) - job.get_first_reply_time()
         )
@@ -157,7 +200,7 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
             <= max_wall_seconds + tolerance
         ):
             yield f"{job}: wall_seconds={wall_seconds}, expected {min_wall_seconds:.2f} to {max_wall_seconds:.2f}"
-        min_compute_seconds = len(finish_times) * job.submission.delay_millis / 1000
+        min_compute_seconds = len(accounted_tasks) * job.submission.delay_millis / 1000
         # A lost attempt is charged until its loss is detected, beside its replacement.
         max_compute_seconds = 2 * timeline.settings.slot_count * max_wall_seconds
         compute_seconds = job.final_report.get("compute_seconds", 0)

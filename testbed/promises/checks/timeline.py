@@ -123,6 +123,11 @@ class Timeline:
             for event in self.process_events
             if event.step == "start"
         }
+        self.end_times = {
+            event.process: event.time
+            for event in reversed(self.process_events)
+            if event.step != "start"
+        }
         self.decisions = sorted(
             history.select_events(Decision), key=lambda decision: decision.number
         )
@@ -131,6 +136,11 @@ class Timeline:
         for request in self.requests:
             if request.operation in WRITE_OPERATIONS and request.status == 200:
                 self.writes[request.path].append(request)
+        self.decision_writes = {
+            int(path.removeprefix(DECISION_PREFIX)): requests[0]
+            for path, requests in self.writes.items()
+            if path.startswith(DECISION_PREFIX)
+        }
         self.deletions = [
             request
             for request in self.requests
@@ -163,11 +173,7 @@ class Timeline:
 
     def list_logged_records(self) -> list[LoggedRecord]:
         """A killed store can apply a write without logging it; its neighbors then bound it."""
-        writes = {
-            int(path.removeprefix(DECISION_PREFIX)): requests[0]
-            for path, requests in self.writes.items()
-            if path.startswith(DECISION_PREFIX)
-        }
+        writes = self.decision_writes
         records = []
         earliest = -math.inf
         for decision in self.decisions:
