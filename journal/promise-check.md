@@ -155,7 +155,7 @@ The machine ran out of threads for some seconds, which caused the incomplete run
 | 29 | A hanging command got no second attempt, and a crashing job beside it never ended. | Retries waited for the worker with the fewest failures, whose slots hanging commands held, and isolated attempts waited behind them. | 11116, 11195, 11346 | In part: `50ab0ed`, `0209e00`. Runs with four or five hanging commands still failed. |
 | 30 | Times fell after a recovery or an election among outdated disks. | Replies showed replicated accounting that was not in the decision log. | 9 of 48 at `5a93345`; 0 of 106 after the fix | `b2d4265` |
 | 31 | A worker without the program failed jobs. | For 4 s it was the only worker; or it restarted, and counted as three. | 11371; 11116 | `e97ad9d`; `7043b05` |
-| 32 | The compute time of a cancelled or failed job was too low. | It ended before the workers had reported to the new leader, or they had died. | 11341, 11374 | Open |
+| 32 | The compute time of a cancelled or failed job was too low. | It ended before the workers had reported to the new leader, or they had died. | 11341, 11374 | Open for live workers; [a stated limit](#lost-compute-time) for dead ones |
 
 - The fix of bug 26 passes the output through a thread that computes checksums. One task piping 1 GiB through `cat` had a median of 232 MB/s
   (149 to 348) against 269 MB/s (202 to 371) before: 18 measurements each, alternating, at load averages above 100.
@@ -228,3 +228,37 @@ The second pass detected all 19, each with the first seed.
 
 At `8b6cfaa` the first pass detected all 19: `checkpoint_durability` and `checkpoint_retention` with the second seed, and the others
 with the first. `failover` also detected a temporary mutant that drops only a registration's stage inventories, so the runs exercise them.
+
+## Lost compute time
+
+| Build | Seeds | Passed | Completed jobs | Divided jobs | Splits | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b2d4265` | 11301 to 11400, and six that had failed | 102 of 106 | 478 | 208 | 1,160 | Hanging commands blocked jobs in two runs; a misconfigured worker failed two jobs in one; the compute time was too low in one. |
+| The change of `2905702`, without `583665d` | 11116, 11346, 11401 to 11500 | 101 of 102 | 587 | 275 | 1,636 | The compute time was too low (11496). |
+| `5f500fd`, with the narrower bound below | 11501 to 11600 | 99 of 100 | 561 | 264 | 1,593 | The wall time was too low (11505). |
+
+At `b2d4265` no run had wrong output or a time that decreased. After each of three fixes, seeds with a misconfigured worker or an earlier
+failure ran again: 1 of 16 runs failed at `0209e00`, 1 of 4 at `e97ad9d`, and 1 of 6 at `7043b05`. Four or five hanging commands beside
+a misconfigured worker still blocked jobs for over 120 s (11116 and 11346). Since `2905702`, the leader cancels the newest attempt when every
+running one hangs. The last row ran 12 at a time, at a load average of about 100 on 32 cores, and its failed seed was not run again.
+
+**For seeds 11374 and 11496, the check's lower bound was wrong, not the product.** Accounting is replicated once per second, and only a
+synchronous commit per task could have kept the missing time.
+
+| Seed | Tasks | Workers | Job |
+| --- | --- | --- | --- |
+| 11496 | One ended 0.4 s before all coordinators were killed and recovered. | Killed 5.8 s before the next leader took over. | Cancelled |
+| 11374 | Five ended 0.4 to 0.7 s before all coordinators were killed, and one while there was no leader. | Killed 5.6 s before the next leader took over. | Failed |
+
+The bound now omits a task only if all of these hold. Both histories pass, and a unit test for each condition rejects a history without it.
+
+- The job was cancelled or failed after a coordinator's process ended, and no job report was served from that end until the next leader epoch.
+- The task ended less than 1 s before that process, or later.
+- Its worker's process ended before the next leader's first decision.
+- No other attempt of the task counts.
+
+Seed 11341 was not verified again, because its history was not available. A job that ends before live workers have reported still fails the check.
+
+| # | Violation | Cause, inferred from the history and the code | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 33 | Two completed jobs reported wall times of 14.4 and 28.7 s, instead of at least 23.1 and 37.2 s. | The leader was paused for 11 s, while the next leader restarted. `ClusterClock.recordNewEntry` takes the first entry of a tenure as current, so an entry that was delayed by the pause probably moved that member's estimate back. | 11505 | Open |
