@@ -56,6 +56,9 @@ public interface TaskEnvironment {
         return null;
     }
 
+    /** Called for records that the task consumes or emits, which shows that it does not hang. */
+    default void recordActivity() {}
+
     /** Polled between batches of records. */
     boolean isCancelled();
 }

@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_CANCELLED;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_FATAL;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.ACTIVE_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.INPUTS_FETCHED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.STARTED_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
@@ -45,6 +46,20 @@ class TaskTest extends TestCluster {
                 leaseTask(node, createSourceTask(0, List.of("block " + directory.resolve("gate"))));
         waitUntil(() -> Files.exists(directory.resolve("blocked")), () -> "the task did not start");
         return task;
+    }
+
+    @Test
+    void reportsActivityOfARunningTaskThatHasEmitted() throws Exception {
+        Node node = startNode();
+
+        TaskSpec task =
+                leaseTask(
+                        node,
+                        createSourceTask(
+                                0, List.of("emitted", "block " + directory.resolve("gate"))));
+
+        assertThat(node.session().awaitEvent(ACTIVE_ATTEMPT_ID).getActiveAttemptId())
+                .isEqualTo(task.getAttemptId());
     }
 
     @Test

@@ -46,6 +46,7 @@ public final class PieceOutput<T> extends Operator<T> {
 
     @Override
     public void emit(T record) {
+        task.recordActivity();
         int startOffset = buffer.getPosition();
         try {
             codec.encode(buffer, record);

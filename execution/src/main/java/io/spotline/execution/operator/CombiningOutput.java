@@ -54,6 +54,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
 
     @Override
     public void emit(T record) {
+        context.task().recordActivity();
         try {
             keyEncoder.encodeKeyOf(requireRecord(record));
         } catch (Throwable cause) {

@@ -65,6 +65,7 @@ public final class NarrowOperators {
             return new Operator<>() {
                 @Override
                 public void emit(T record) {
+                    context.task().recordActivity();
                     try {
                         processor.process(record, output);
                     } catch (Throwable cause) {

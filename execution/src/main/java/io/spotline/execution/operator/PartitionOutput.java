@@ -36,6 +36,7 @@ public final class PartitionOutput<T> extends Operator<T> {
 
     @Override
     public void emit(T record) {
+        context.task().recordActivity();
         try {
             int startPosition = buffer.getPosition();
             codec.encode(buffer, requireRecord(record));

@@ -22,6 +22,7 @@ public final class ShuffleOutputs {
             return new BucketOutput<>(context) {
                 @Override
                 public void emit(T record) {
+                    context.task().recordActivity();
                     try {
                         appendByHash(keyEncoder.encodeEntry(record, codec));
                     } catch (Throwable cause) {
@@ -47,6 +48,7 @@ public final class ShuffleOutputs {
             return new BucketOutput<>(context) {
                 @Override
                 public void emit(T record) {
+                    context.task().recordActivity();
                     try {
                         EntryBuilder entry = keyEncoder.encodeEntry(record, codec);
                         buckets.appendEntry(boundaries.findBucket(entry), entry);
@@ -69,6 +71,7 @@ public final class ShuffleOutputs {
 
                 @Override
                 public void emit(T record) {
+                    context.task().recordActivity();
                     try {
                         writer.setPosition(0);
                         codec.encode(writer, requireRecord(record));

@@ -32,6 +32,7 @@ public final class SinkOutput<T> extends Operator<T> {
 
     @Override
     public void emit(T record) {
+        context.task().recordActivity();
         try {
             file.writeRecord(requireRecord(record));
         } catch (IOException exception) {

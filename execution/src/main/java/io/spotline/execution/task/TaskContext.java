@@ -173,6 +173,11 @@ public final class TaskContext {
                 null);
     }
 
+    /** See {@link TaskEnvironment#recordActivity}. */
+    public void recordActivity() {
+        environment.recordActivity();
+    }
+
     public void checkCancellation() {
         if (environment.isCancelled()) {
             throw recordFailure(

@@ -17,11 +17,13 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.autoscale.FleetSizer;
 import io.spotline.scheduler.autoscale.WorkerRetirement;
+import io.spotline.scheduler.dispatch.AttemptClassifier;
 import io.spotline.scheduler.dispatch.AttemptSplitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.HangBreaker;
+import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.dispatch.Prefetcher;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
@@ -156,19 +158,22 @@ public final class ClusterScheduler implements Scheduler {
 
         failures = new FailureHandler(fleet, progress, outbox);
         verifier = new DeterminismVerifier(fleet, progress, outbox);
-        prefetcher = new Prefetcher(fleet, attempts, locations, failures, outbox);
-        dispatcher = new TaskDispatcher(fleet, attempts, copyCosts, failures, verifier, outbox);
-        gapDispatcher = new GapDispatcher(fleet, attempts, divisions, failures, outbox);
+        LeaseManager leases = new LeaseManager(attempts, failures, verifier, outbox);
+        AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
+        prefetcher = new Prefetcher(fleet, leases, locations, outbox);
+        dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
+        gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);
         splitter =
                 new AttemptSplitter(
                         fleet,
                         divisions,
                         copyCosts,
                         new PiecePolicy(fleet, planner, copyCosts),
-                        failures,
+                        leases,
+                        classifier,
                         outbox);
-        speculator = new Speculator(fleet, attempts, failures, verifier, splitter, outbox);
-        hangBreaker = new HangBreaker(fleet, attempts, outbox);
+        speculator = new Speculator(fleet, attempts, leases, classifier, outbox);
+        hangBreaker = new HangBreaker(fleet, attempts, classifier, outbox);
 
         workerEvents =
                 new WorkerEvents(
@@ -282,6 +287,8 @@ public final class ClusterScheduler implements Scheduler {
                 sizer.applySuccess(event.getTaskSucceeded());
             }
             case PROGRESS -> divisions.applyProgress(worker, event.getProgress());
+            case ACTIVE_ATTEMPT_ID ->
+                    workerEvents.applyActivity(worker, event.getActiveAttemptId());
             case SPLIT -> workerEvents.applySplit(worker, event.getSplit());
             case PIECE_STORED -> workerEvents.applyPiece(worker, event.getPieceStored());
             case AWAITING_PIECES_ATTEMPT_ID ->

@@ -25,9 +25,6 @@ import java.util.List;
  * no task waits, and so that a long task stores its progress as pieces.
  */
 public final class AttemptSplitter {
-    /** A task is divided only if moving it would take less than this fraction of its time. */
-    private static final double MAX_MOVED_FRACTION = 0.5;
-
     /** A released range takes at least this multiple of its setup time. */
     private static final double MIN_PART_SETUP_FACTOR = 3;
 
@@ -63,7 +60,8 @@ public final class AttemptSplitter {
     private final Divisions divisions;
     private final CopyCostEstimator copyCosts;
     private final PiecePolicy piecePolicy;
-    private final FailureHandler failures;
+    private final LeaseManager leases;
+    private final AttemptClassifier classifier;
     private final Outbox outbox;
     private long nextScanMicros;
     private CopyCostEstimator.CopyCost network;
@@ -73,13 +71,15 @@ public final class AttemptSplitter {
             Divisions divisions,
             CopyCostEstimator copyCosts,
             PiecePolicy piecePolicy,
-            FailureHandler failures,
+            LeaseManager leases,
+            AttemptClassifier classifier,
             Outbox outbox) {
         this.fleet = fleet;
         this.divisions = divisions;
         this.copyCosts = copyCosts;
         this.piecePolicy = piecePolicy;
-        this.failures = failures;
+        this.leases = leases;
+        this.classifier = classifier;
         this.outbox = outbox;
         network = copyCosts.estimateCost();
     }
@@ -152,7 +152,7 @@ public final class AttemptSplitter {
                                     attempt,
                                     SlotForecast.estimateRemainingMicros(attempt, nowMicros)));
                 }
-            } else if (isWorthDividing(attempt) && forecast.endMicros > nowMicros) {
+            } else if (classifier.isWorthDividing(attempt) && forecast.endMicros > nowMicros) {
                 if (protectProgress(attempt)) {
                     requests.add(forecast);
                 } else if (!hasBacklog) {
@@ -170,13 +170,6 @@ public final class AttemptSplitter {
                 && !(task.failures != null && task.failures.needsIsolation)
                 && !attempt.hasDuplicate()
                 && (task.stage.readsOnlyExtracts() || !task.stage.inputEdges.blocksTask(task));
-    }
-
-    /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
-    boolean isWorthDividing(Attempt attempt) {
-        return attempt.forecast.divisibleCount > 0
-                && DivisionCost.estimateCost(attempt.task, network).movedSeconds()
-                        < MAX_MOVED_FRACTION * attempt.task.estimateMicros() / 1e6;
     }
 
     /** Returns whether the attempt is about to report its progress. */
@@ -227,16 +220,15 @@ public final class AttemptSplitter {
 
     /** Returns the ascending times until each slot is free, with the requested ranges on them. */
     private long[] listBusyMicros(List<JobRun> jobs, List<AttemptForecast> requests) {
+        List<StageRun> stages = jobs.stream().flatMap(job -> job.runningStages.stream()).toList();
         List<WorkerState> workers =
                 fleet.getWorkersByLoad().stream()
                         .filter(
                                 worker ->
-                                        jobs.stream()
+                                        stages.stream()
                                                 .allMatch(
-                                                        job ->
-                                                                job.runningStages.isEmpty()
-                                                                        || failures.acceptsJob(
-                                                                                worker, job)))
+                                                        stage ->
+                                                                leases.acceptsStage(worker, stage)))
                         .toList();
         long[] busyMicros =
                 SlotForecast.listSlots(workers, outbox.getNowMicros()).stream()

@@ -53,9 +53,8 @@ public final class DeterminismVerifier {
             index++;
         }
         String message =
-                "nondeterministic function: operator '%s' gave different records for the same input in partition %d of %s, on %s and on %s"
-                        .formatted(
-                                names.get(index), task.index, task.stage, first.worker(), worker);
+                "nondeterministic function: operator '%s' gave different records for the same input in %s, on %s and on %s"
+                        .formatted(names.get(index), task, first.worker(), worker);
         progress.failJob(
                 job,
                 Failure.newBuilder()

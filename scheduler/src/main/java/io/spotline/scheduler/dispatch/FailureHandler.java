@@ -13,7 +13,7 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFailures;
-import io.spotline.scheduler.state.WorkerStanding;
+import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +60,7 @@ public final class FailureHandler {
         Task task = attempt.task;
         WorkerState worker = attempt.worker;
         JobRun job = task.stage.job;
-        outbox.logMessage(
-                job.id, describeTask(task) + " failed on " + worker + ": " + failure.getMessage());
+        outbox.logMessage(job.id, task + " failed on " + worker + ": " + failure.getMessage());
         // A revocation also signals the commands that a task has started.
         if (kind == FailureKind.FAILURE_KIND_CANCELLED
                 || (kind == FailureKind.FAILURE_KIND_TASK && worker.isDraining)) {
@@ -69,15 +68,18 @@ public final class FailureHandler {
         }
         TaskFailures failures = getFailures(task);
         failures.countsByWorker.merge(worker, 1, Integer::sum);
-        WorkerStanding standing = job.standings.computeIfAbsent(worker, _ -> new WorkerStanding());
-        standing.lastMessage = failure.getMessage();
-        standing.backoffEndMicros =
-                Math.max(standing.backoffEndMicros, computeBackoffEnd(standing.failureCount++));
+        WorkerFailures workerFailures =
+                job.failuresByWorker.computeIfAbsent(worker, _ -> new WorkerFailures());
+        workerFailures.lastMessage = failure.getMessage();
+        workerFailures.backoffEndMicros =
+                Math.max(
+                        workerFailures.backoffEndMicros,
+                        computeBackoffEnd(workerFailures.failureCount++));
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);
             return;
         }
-        standing.failedStages.add(task.stage);
+        workerFailures.failedStages.add(task.stage);
         switch (kind) {
             case FAILURE_KIND_FATAL ->
                     failJob(task, failure, failures.taskFaults.addRange(attempt.range));
@@ -133,11 +135,11 @@ public final class FailureHandler {
         // One worker may be broken, so its faults do not count while there is another.
         boolean hasOtherWorker =
                 fleet.getWorkersByLoad().stream().anyMatch(other -> other != worker);
-        int excusedCount =
+        int ignoredFaultCount =
                 hasOtherWorker ? Collections.max(failures.workerFaultCountsByWorkerId.values()) : 0;
-        if (failures.workerFaultCount - excusedCount >= MIN_WORKER_FAULT_COUNT
+        if (failures.workerFaultCount - ignoredFaultCount >= MIN_WORKER_FAULT_COUNT
                 && nowMicros - failures.firstWorkerFaultMicros >= timeoutMicros) {
-            String message = "no worker can run " + describeTask(task) + ": ";
+            String message = "no worker can run " + task + ": ";
             failJob(
                     task,
                     failure.toBuilder().setMessage(message + failure.getMessage()).build(),
@@ -167,8 +169,7 @@ public final class FailureHandler {
             return;
         }
         String message = "the worker process crashed with " + crash.getCause();
-        outbox.logMessage(
-                task.stage.job.id, message + " on " + worker + " during " + describeTask(task));
+        outbox.logMessage(task.stage.job.id, message + " on " + worker + " during " + task);
         failures.retryMicros = 0;
         failures.countsByWorker.merge(worker, 1, Integer::sum);
         if (crash.getSuspectsCount() > 1) {
@@ -184,7 +185,7 @@ public final class FailureHandler {
                 Positions.WHOLE_TASK,
                 worker,
                 Failure.newBuilder()
-                        .setMessage(message + " during " + describeTask(task))
+                        .setMessage(message + " during " + task)
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))
                         .setInput(input)
                         .build());
@@ -193,11 +194,13 @@ public final class FailureHandler {
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
         fleet.clearFailures(worker);
-        WorkerStanding standing = job.standings.isEmpty() ? null : job.standings.get(worker);
-        if (standing != null) {
-            standing.failureCount = 0;
-            if (standing.failedStages.remove(stage) && standing.failedStages.isEmpty()) {
-                job.standings.remove(worker);
+        WorkerFailures workerFailures =
+                job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);
+        if (workerFailures != null) {
+            workerFailures.failureCount = 0;
+            if (workerFailures.failedStages.remove(stage)
+                    && workerFailures.failedStages.isEmpty()) {
+                job.failuresByWorker.remove(worker);
             }
         }
     }
@@ -209,90 +212,86 @@ public final class FailureHandler {
             task.failures = null;
             fleet.getWorkers().stream()
                     .filter(failures.countsByWorker::containsKey)
-                    .forEach(other -> refuteFailure(task, other));
+                    .forEach(other -> attributeFailureToWorker(task, other));
         }
     }
 
-    private void refuteFailure(Task task, WorkerState worker) {
-        WorkerStanding standing = task.stage.job.standings.get(worker);
+    private void attributeFailureToWorker(Task task, WorkerState worker) {
+        WorkerFailures workerFailures = task.stage.job.failuresByWorker.get(worker);
         long nowMicros = outbox.getNowMicros();
-        if (standing == null
-                || !standing.failedStages.contains(task.stage)
-                || ++standing.refutedCount < QUARANTINE_THRESHOLD
-                || isQuarantined(standing, nowMicros)) {
+        if (workerFailures == null
+                || !workerFailures.failedStages.contains(task.stage)
+                || ++workerFailures.attributedFailureCount < QUARANTINE_THRESHOLD
+                || isQuarantined(workerFailures, nowMicros)) {
             return;
         }
-        standing.backoffEndMicros =
-                nowMicros + (QUARANTINE_MICROS << Math.min(standing.quarantineCount++, 10));
-        standing.quarantineReason =
-                "it fails tasks that other workers finish: " + standing.lastMessage;
+        workerFailures.backoffEndMicros =
+                nowMicros + (QUARANTINE_MICROS << Math.min(workerFailures.quarantineCount++, 10));
+        workerFailures.quarantineReason =
+                "it fails tasks that other workers finish: " + workerFailures.lastMessage;
         outbox.logMessage(
-                task.stage.job.id, "quarantining " + worker + ": " + standing.quarantineReason);
+                task.stage.job.id,
+                "quarantining " + worker + ": " + workerFailures.quarantineReason);
     }
 
-    public static boolean isQuarantined(WorkerStanding standing, long nowMicros) {
-        return standing.backoffEndMicros > nowMicros + MAX_BACKOFF_MICROS
-                || (standing.backoffEndMicros > nowMicros && standing.quarantineCount > 0);
+    public static boolean isQuarantined(WorkerFailures workerFailures, long nowMicros) {
+        return workerFailures.backoffEndMicros > nowMicros + MAX_BACKOFF_MICROS
+                || (workerFailures.backoffEndMicros > nowMicros
+                        && workerFailures.quarantineCount > 0);
     }
 
     /** Returns whether {@code worker} may get a task of {@code job} now. */
     boolean acceptsJob(WorkerState worker, JobRun job) {
-        WorkerStanding standing = job.standings.isEmpty() ? null : job.standings.get(worker);
-        return standing == null
-                || standing.backoffEndMicros <= outbox.getNowMicros()
+        WorkerFailures workerFailures =
+                job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);
+        return workerFailures == null
+                || workerFailures.backoffEndMicros <= outbox.getNowMicros()
                 // A quarantine must not stop a job whose other workers are gone.
-                || (standing.backoffEndMicros > outbox.getNowMicros() + MAX_BACKOFF_MICROS
-                        && standing.failureCount < MIN_WORKER_FAULT_COUNT
-                        && job.standings.keySet().containsAll(fleet.getWorkersByLoad()));
+                || (workerFailures.backoffEndMicros > outbox.getNowMicros() + MAX_BACKOFF_MICROS
+                        && workerFailures.failureCount < MIN_WORKER_FAULT_COUNT
+                        && job.failuresByWorker.keySet().containsAll(fleet.getWorkersByLoad()));
     }
 
     /**
      * Returns whether {@code task} may be leased to {@code worker} now. A retry waits for a worker
      * without a failure in the task's stage, and with the fewest failures of this task, unless an
-     * overdue attempt obstructs that worker.
+     * overdue attempt blocks that worker. It never waits for {@code excludedWorker}.
      */
-    boolean acceptsRetry(WorkerState worker, Task task) {
-        return acceptsRetry(worker, task, null);
-    }
-
-    /** Like {@link #acceptsRetry}, but a duplicate never waits for its original's worker. */
-    boolean acceptsDuplicate(WorkerState worker, Attempt original) {
-        return worker != original.worker && acceptsRetry(worker, original.task, original.worker);
-    }
-
-    private boolean acceptsRetry(
-            WorkerState worker, Task task, @Nullable WorkerState excludedWorker) {
+    boolean acceptsRetry(WorkerState worker, Task task, @Nullable WorkerState excludedWorker) {
         TaskFailures failures = task.failures;
         if (failures == null) {
             return true;
         }
-        if (outbox.getNowMicros() < failures.retryMicros || worker.isObstructed(task)) {
+        if (outbox.getNowMicros() < failures.retryMicros
+                || worker.isBlockedByOverdueAttempt(task)) {
             return false;
         }
-        int suspicion = rankSuspicion(worker, task, failures);
-        return suspicion == 0
+        int failureScore = computeFailureScore(worker, task, failures);
+        return failureScore == 0
                 || fleet.getWorkersByLoad().stream()
                         .noneMatch(
                                 other ->
                                         other != excludedWorker
-                                                && rankSuspicion(other, task, failures) < suspicion
-                                                && !other.isObstructed(task));
+                                                && computeFailureScore(other, task, failures)
+                                                        < failureScore
+                                                && !other.isBlockedByOverdueAttempt(task));
     }
 
-    private static int rankSuspicion(WorkerState worker, Task task, TaskFailures failures) {
+    private static int computeFailureScore(WorkerState worker, Task task, TaskFailures failures) {
         if (failures.countsByWorker.isEmpty()) {
             return 0;
         }
-        WorkerStanding standing = task.stage.job.standings.get(worker);
-        boolean hasFailedStage = standing != null && standing.failedStages.contains(task.stage);
+        WorkerFailures workerFailures = task.stage.job.failuresByWorker.get(worker);
+        boolean hasFailedStage =
+                workerFailures != null && workerFailures.failedStages.contains(task.stage);
         return (hasFailedStage ? 2 : 0) + failures.countsByWorker.getOrDefault(worker, 0);
     }
 
     /** Returns why {@code worker} is quarantined for {@code job}, or null. */
     public @Nullable String findQuarantineReason(WorkerState worker, JobRun job) {
-        WorkerStanding standing = job.standings.get(worker);
-        return standing != null && isQuarantined(standing, outbox.getNowMicros())
-                ? standing.quarantineReason
+        WorkerFailures workerFailures = job.failuresByWorker.get(worker);
+        return workerFailures != null && isQuarantined(workerFailures, outbox.getNowMicros())
+                ? workerFailures.quarantineReason
                 : null;
     }
 
@@ -310,9 +309,5 @@ public final class FailureHandler {
             task.failures = new TaskFailures();
         }
         return task.failures;
-    }
-
-    private static String describeTask(Task task) {
-        return "partition " + task.index + " of " + task.stage;
     }
 }

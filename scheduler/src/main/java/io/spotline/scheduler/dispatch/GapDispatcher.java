@@ -1,7 +1,6 @@
 package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.dispatch.SlotForecast.Slot;
-import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.Fleet;
@@ -26,21 +25,14 @@ public final class GapDispatcher {
     private record TaskGap(Task task, Division.Gap gap) {}
 
     private final Fleet fleet;
-    private final Attempts attempts;
+    private final LeaseManager leases;
     private final Divisions divisions;
-    private final FailureHandler failures;
     private final Outbox outbox;
 
-    public GapDispatcher(
-            Fleet fleet,
-            Attempts attempts,
-            Divisions divisions,
-            FailureHandler failures,
-            Outbox outbox) {
+    public GapDispatcher(Fleet fleet, LeaseManager leases, Divisions divisions, Outbox outbox) {
         this.fleet = fleet;
-        this.attempts = attempts;
+        this.leases = leases;
         this.divisions = divisions;
-        this.failures = failures;
         this.outbox = outbox;
     }
 
@@ -88,10 +80,8 @@ public final class GapDispatcher {
             WorkerState worker = candidates.next().worker();
             if (!hasRoom(worker)) {
                 candidates.remove();
-            } else if (failures.acceptsJob(worker, task.stage.job)
-                    && failures.acceptsRetry(worker, task)) {
+            } else if (leases.tryLease(task, worker, gap)) {
                 candidates.remove();
-                attempts.leaseRange(task, worker, gap);
                 return;
             }
         }

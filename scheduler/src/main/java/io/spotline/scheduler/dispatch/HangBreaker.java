@@ -1,5 +1,6 @@
 package io.spotline.scheduler.dispatch;
 
+import io.spotline.scheduler.dispatch.AttemptClassifier.Status;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
@@ -17,17 +18,16 @@ import java.util.List;
  */
 public final class HangBreaker {
     private static final long SCAN_INTERVAL_MICROS = 2_000_000;
-    private static final long MIN_HANGING_MICROS = 30_000_000;
-
-    /** Each cancellation multiplies a task's timeout by this, so one that is only slow finishes. */
-    private static final double BACKOFF_FACTOR = 4;
 
     private final Fleet fleet;
     private final Attempts attempts;
+    private final AttemptClassifier classifier;
     private final Outbox outbox;
     private long nextScanMicros;
 
-    public HangBreaker(Fleet fleet, Attempts attempts, Outbox outbox) {
+    public HangBreaker(
+            Fleet fleet, Attempts attempts, AttemptClassifier classifier, Outbox outbox) {
+        this.classifier = classifier;
         this.fleet = fleet;
         this.attempts = attempts;
         this.outbox = outbox;
@@ -50,7 +50,7 @@ public final class HangBreaker {
                     }
                     if (!attempt.hasStarted) {
                         hasWaitingTask = true;
-                    } else if (mayHang(attempt)) {
+                    } else if (classifier.classifyAttempt(attempt) == Status.HANGING) {
                         hangingAttempts.add(attempt);
                     } else {
                         return;
@@ -68,28 +68,12 @@ public final class HangBreaker {
             newest.task.hangCancellationCount++;
             outbox.logMessage(
                     newest.task.stage.job.id,
-                    "cancelling partition "
-                            + newest.task.index
-                            + " of "
-                            + newest.task.stage
+                    "cancelling "
+                            + newest.task
                             + " on "
                             + newest.worker
                             + ": no running task makes progress");
             attempts.cancelAttempt(newest);
         }
-    }
-
-    /** Without a finished task in its stage, nothing tells a hanging attempt from a long one. */
-    private boolean mayHang(Attempt attempt) {
-        StageRun stage = attempt.task.stage;
-        double timeoutMicros =
-                Math.max(
-                                MIN_HANGING_MICROS,
-                                Speculator.HANGING_FACTOR * stage.results.maxTaskMicros)
-                        * Math.pow(BACKOFF_FACTOR, attempt.task.hangCancellationCount);
-        long sinceMicros = Math.max(attempt.progressMicros, attempt.forecast.itemStartMicros);
-        return stage.results.count > 0
-                && attempt.worker.reachesStore
-                && outbox.getNowMicros() - sinceMicros > timeoutMicros;
     }
 }

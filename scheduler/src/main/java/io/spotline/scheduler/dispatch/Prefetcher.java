@@ -1,6 +1,5 @@
 package io.spotline.scheduler.dispatch;
 
-import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.LocationPublisher;
 import io.spotline.scheduler.policy.CheckpointPolicy;
 import io.spotline.scheduler.state.Fleet;
@@ -24,22 +23,16 @@ public final class Prefetcher {
 
     private final Map<StageRun, PrefetchPlan> plansByStage = new LinkedHashMap<>();
     private final Fleet fleet;
-    private final Attempts attempts;
+    private final LeaseManager leases;
     private final LocationPublisher locations;
-    private final FailureHandler failures;
     private final Outbox outbox;
     private long nextReviewMicros;
 
     public Prefetcher(
-            Fleet fleet,
-            Attempts attempts,
-            LocationPublisher locations,
-            FailureHandler failures,
-            Outbox outbox) {
+            Fleet fleet, LeaseManager leases, LocationPublisher locations, Outbox outbox) {
         this.fleet = fleet;
-        this.attempts = attempts;
+        this.leases = leases;
         this.locations = locations;
-        this.failures = failures;
         this.outbox = outbox;
     }
 
@@ -69,17 +62,17 @@ public final class Prefetcher {
 
     private void leaseTask(Task task, WorkerState worker) {
         if (task.stage.lineage.runnableRanks.get(task.rank)
-                && task.failures == null
+                && !leases.isRetry(task)
                 && worker.load < worker.slotCount
-                && acceptsHint(worker, task.stage.job)) {
-            attempts.leaseTask(task, worker);
+                && acceptsHint(worker, task.stage)) {
+            leases.tryLease(task, worker);
         }
     }
 
-    private boolean acceptsHint(WorkerState worker, JobRun job) {
+    private boolean acceptsHint(WorkerState worker, StageRun stage) {
         return worker.acceptsData()
                 && worker.getDiskFraction() < TaskDispatcher.FULL_DISK_FRACTION
-                && failures.acceptsJob(worker, job);
+                && leases.acceptsStage(worker, stage);
     }
 
     /** Call after all leases of a pass. With {@code hasBacklog}, other tasks get the next slots. */
@@ -125,7 +118,7 @@ public final class Prefetcher {
             for (PrefetchPlan other : plansByStage.values()) {
                 freeCount -= other.countHints(worker);
             }
-            if (freeCount > 0 && acceptsHint(worker, plan.stage.job)) {
+            if (freeCount > 0 && acceptsHint(worker, plan.stage)) {
                 // An even share, because a stage can have fewer tasks than the fleet has slots.
                 int shareCount =
                         (int)

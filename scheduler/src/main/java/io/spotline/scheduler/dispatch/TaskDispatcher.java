@@ -1,7 +1,6 @@
 package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.estimate.CopyCostEstimator;
-import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.policy.CheckpointPolicy;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Leases runnable tasks to workers: fairly among jobs, and by urgency within a job. */
 public final class TaskDispatcher {
-    /** A draining worker gets a task only if its notice covers this many mean task times. */
-    private static final double DRAIN_SAFETY_FACTOR = 2;
-
     /** Workers whose disks are this full get tasks only if all candidates are. */
     static final double FULL_DISK_FRACTION = 0.9;
 
@@ -39,25 +35,15 @@ public final class TaskDispatcher {
     private final Map<StageRun, Map<WorkerState, Deque<Task>>> localTasksByStage = new HashMap<>();
 
     private final Fleet fleet;
-    private final Attempts attempts;
+    private final LeaseManager leases;
     private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
 
-    private final FailureHandler failures;
-    private final DeterminismVerifier verifier;
-
     public TaskDispatcher(
-            Fleet fleet,
-            Attempts attempts,
-            CopyCostEstimator copyCosts,
-            FailureHandler failures,
-            DeterminismVerifier verifier,
-            Outbox outbox) {
-        this.failures = failures;
-        this.verifier = verifier;
+            Fleet fleet, LeaseManager leases, CopyCostEstimator copyCosts, Outbox outbox) {
         this.copyCosts = copyCosts;
         this.fleet = fleet;
-        this.attempts = attempts;
+        this.leases = leases;
         this.outbox = outbox;
     }
 
@@ -97,14 +83,6 @@ public final class TaskDispatcher {
         return fleet.getDrainingWorkers().isEmpty()
                 && (workers.isEmpty()
                         || workers.first().load >= getCapacity(workers.first(), true));
-    }
-
-    /** Returns whether {@code worker} should outlive a task of {@code stage} that starts now. */
-    public static boolean canFinishTask(WorkerState worker, StageRun stage, long nowMicros) {
-        return !worker.isDraining
-                || (stage.results.count > 0
-                        && nowMicros + DRAIN_SAFETY_FACTOR * stage.results.getMeanTaskMicros()
-                                < worker.revocationMicros);
     }
 
     /** Walks the runnable tasks of one job during one pass. */
@@ -172,16 +150,16 @@ public final class TaskDispatcher {
         private boolean leaseTask(StageRun current, WorkerState worker) {
             Task localTask =
                     current.inputEdges.hasNarrowEdge() ? takeLocalTask(current, worker) : null;
-            if (localTask != null) {
-                attempts.leaseTask(localTask, worker);
+            if (localTask != null && leases.tryLease(localTask, worker)) {
                 return true;
             }
             for (int rank; (rank = current.lineage.runnableRanks.nextSetBit(nextRank)) >= 0; ) {
                 nextRank = rank + 1;
                 Task task = current.tasksByRank.get(rank);
-                WorkerState choice = isRetry(task) ? chooseRetryWorker(task) : worker;
-                if (choice != null && !current.inputEdges.blocksTask(task)) {
-                    attempts.leaseTask(task, choice);
+                if (!current.inputEdges.blocksTask(task)
+                        && (leases.isRetry(task)
+                                ? leaseRetry(task)
+                                : leases.tryLease(task, worker))) {
                     return true;
                 }
             }
@@ -189,22 +167,17 @@ public final class TaskDispatcher {
         }
     }
 
-    private boolean isRetry(Task task) {
-        return task.failures != null || verifier.hasFirstRun(task);
-    }
-
-    private @Nullable WorkerState chooseRetryWorker(Task task) {
+    /** Leases {@code task} to the least loaded eligible worker, if one has room. */
+    private boolean leaseRetry(Task task) {
         for (WorkerState worker : fleet.getWorkersByLoad()) {
             if (worker.load >= getCapacity(worker, true)) {
                 break;
             }
-            if (failures.acceptsJob(worker, task.stage.job)
-                    && failures.acceptsRetry(worker, task)
-                    && verifier.acceptsWorker(worker, task)) {
-                return worker;
+            if (leases.tryLease(task, worker)) {
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     /** Leases one task to the least loaded worker that holds its input and has room. */
@@ -215,11 +188,10 @@ public final class TaskDispatcher {
             }
             Task task =
                     worker.getDiskFraction() < FULL_DISK_FRACTION
-                                    && failures.acceptsJob(worker, stage.job)
+                                    && leases.acceptsStage(worker, stage)
                             ? takeLocalTask(stage, worker)
                             : null;
-            if (task != null) {
-                attempts.leaseTask(task, worker);
+            if (task != null && leases.tryLease(task, worker)) {
                 return true;
             }
         }
@@ -232,7 +204,7 @@ public final class TaskDispatcher {
                 localTasksByStage.computeIfAbsent(stage, this::groupTasksByHolder).get(worker);
         for (Task task; localTasks != null && (task = localTasks.pollLast()) != null; ) {
             if (stage.lineage.runnableRanks.get(task.rank)
-                    && !isRetry(task)
+                    && !leases.isRetry(task)
                     && !stage.inputEdges.blocksTask(task)) {
                 stage.localityDelay.recordLocalLease(outbox.getNowMicros());
                 return task;
@@ -274,7 +246,7 @@ public final class TaskDispatcher {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
-            if (!failures.acceptsJob(worker, stage.job)) {
+            if (!leases.acceptsStage(worker, stage)) {
                 continue;
             }
             if (worker.load >= getCapacity(worker, allowsQueueing)
@@ -291,12 +263,7 @@ public final class TaskDispatcher {
         }
         if ((choice == null || choice.load >= choice.slotCount) && stage.job.policy.makesCopies()) {
             for (WorkerState worker : fleet.getDrainingWorkers()) {
-                if (worker.load < worker.slotCount
-                        && worker.isRecorded
-                        && !worker.isQuarantined
-                        && worker.backoffEndMicros == 0
-                        && failures.acceptsJob(worker, stage.job)
-                        && canFinishTask(worker, stage, outbox.getNowMicros())) {
+                if (worker.load < worker.slotCount && leases.acceptsStage(worker, stage)) {
                     return worker;
                 }
             }
@@ -332,18 +299,18 @@ public final class TaskDispatcher {
                                     .thenComparingInt(worker -> worker.attemptsById.size())
                                     .thenComparingInt(worker -> worker.sequenceNumber));
             fleet.getWorkersByLoad().stream()
-                    .filter(worker -> failures.acceptsJob(worker, job))
+                    .filter(worker -> leases.acceptsStage(worker, stage))
                     .forEach(workers::add);
             for (int rank = -1;
                     leaseBudget > 0
                             && !workers.isEmpty()
                             && (rank = stage.lineage.runnableRanks.nextSetBit(rank + 1)) >= 0;
                     leaseBudget--) {
-                if (isRetry(stage.tasksByRank.get(rank))) {
+                if (leases.isRetry(stage.tasksByRank.get(rank))) {
                     continue;
                 }
                 WorkerState worker = workers.remove();
-                attempts.leaseTask(stage.tasksByRank.get(rank), worker);
+                leases.tryLease(stage.tasksByRank.get(rank), worker);
                 leaseCounts.merge(worker, 1, Integer::sum);
                 workers.add(worker);
             }

@@ -47,30 +47,7 @@ public final class Attempts {
         return storeAttemptCount > 0;
     }
 
-    public void leaseTask(Task task, WorkerState worker) {
-        leaseRange(task, worker, Division.Gap.WHOLE_TASK);
-    }
-
-    /** Leases the range of {@code attempt} a second time. */
-    public void duplicateAttempt(Attempt attempt, WorkerState worker) {
-        boolean hasExtracts =
-                attempt.extracts.stream()
-                        .allMatch(
-                                piece ->
-                                        piece.isCurrent()
-                                                && !piece.holders.contains(attempt.worker));
-        attempt.wasDuplicated = true;
-        leaseRange(
-                                attempt.task,
-                                worker,
-                                new Division.Gap(
-                                        attempt.range,
-                                        attempt.forecast.estimatedMicros,
-                                        hasExtracts ? attempt.extracts : List.of()))
-                        .wasDuplicated =
-                true;
-    }
-
+    /** Only the {@code LeaseManager} calls this, after its eligibility check. */
     public Attempt leaseRange(Task task, WorkerState worker, Division.Gap gap) {
         StageRun stage = task.stage;
         Attempt attempt = addAttempt(outbox.createId(), task, worker, gap, false);

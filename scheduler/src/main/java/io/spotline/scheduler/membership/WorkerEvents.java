@@ -129,6 +129,13 @@ public final class WorkerEvents {
         }
     }
 
+    public void applyActivity(WorkerState worker, long attemptId) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null) {
+            attempt.activityMicros = outbox.getNowMicros();
+        }
+    }
+
     public void applySplit(WorkerState worker, AttemptSplit split) {
         Partition partition = findPartition(split.getKey());
         if (partition != null) {
@@ -200,13 +207,7 @@ public final class WorkerEvents {
         job.addRecomputedMicros(result.getComputeMicros());
         if (result.getKind() == FailureKind.FAILURE_KIND_INDIVISIBLE) {
             outbox.logMessage(
-                    job.id,
-                    "partition "
-                            + attempt.task.index
-                            + " of "
-                            + attempt.task.stage
-                            + " runs undivided: "
-                            + result.getFailure().getMessage());
+                    job.id, attempt.task + " runs undivided: " + result.getFailure().getMessage());
             divisions.forbidDivision(attempt.task);
         } else {
             failures.recordFailure(attempt, result.getKind(), result.getFailure());
@@ -257,13 +258,7 @@ public final class WorkerEvents {
             job.counters.setCorruptPartitionCount(job.counters.getCorruptPartitionCount() + 1);
             outbox.logMessage(
                     job.id,
-                    "the file of partition "
-                            + partition.index
-                            + " of "
-                            + partition.stage
-                            + " on "
-                            + worker
-                            + " is corrupt or absent");
+                    "the file of " + partition.task + " on " + worker + " is corrupt or absent");
             catalog.removeHolder(partition, worker);
         }
     }

@@ -5,7 +5,7 @@ import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.scheduler.dispatch.FailureHandler;
-import io.spotline.scheduler.dispatch.TaskDispatcher;
+import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.LocationPublisher;
@@ -136,7 +136,7 @@ public final class WorkerLifecycle {
         quarantineEndsByWorker.remove(worker);
         accountant.updatePriceSum();
         locations.removeWorker(worker);
-        jobsById.values().forEach(job -> job.standings.remove(worker));
+        jobsById.values().forEach(job -> job.failuresByWorker.remove(worker));
         for (Attempt attempt : worker.attemptsById.values()) {
             if (attempt.hasStarted && !worker.isDraining) {
                 failures.recordLoss(attempt);
@@ -183,7 +183,7 @@ public final class WorkerLifecycle {
             evacuateWorker(worker);
             for (Attempt attempt : List.copyOf(worker.attemptsById.values())) {
                 if (!attempt.hasStarted
-                        && !TaskDispatcher.canFinishTask(
+                        && !LeaseManager.canFinishTask(
                                 worker, attempt.task.stage, outbox.getNowMicros())) {
                     attempts.cancelAttempt(attempt);
                 }

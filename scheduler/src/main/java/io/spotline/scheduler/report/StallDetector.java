@@ -3,7 +3,7 @@ package io.spotline.scheduler.report;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.WorkerStanding;
+import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
 
 /** Decides whether a job is stalled, and why. */
@@ -61,9 +61,9 @@ public final class StallDetector {
         boolean isBusy = false;
         String reason = "";
         for (WorkerState worker : fleet.getWorkers()) {
-            WorkerStanding standing = job.standings.get(worker);
-            if (standing != null && standing.failureCount >= FAILING_WORKER_THRESHOLD) {
-                reason = "every attempt fails: " + standing.lastMessage;
+            WorkerFailures workerFailures = job.failuresByWorker.get(worker);
+            if (workerFailures != null && workerFailures.failureCount >= FAILING_WORKER_THRESHOLD) {
+                reason = "every attempt fails: " + workerFailures.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
                 reason = "the object store is unreachable from the workers";
             } else {

@@ -13,6 +13,9 @@ public final class Attempt {
     /** When the attempt was leased, was unblocked, or took a slot, whichever is latest. */
     public long progressMicros;
 
+    /** When the worker last reported that the attempt consumes or emits records; 0 if never. */
+    public long activityMicros;
+
     public boolean hasFetchedInputs;
     public boolean hasStarted;
 
@@ -82,6 +85,15 @@ public final class Attempt {
     /** Returns whether the attempt has yet to fetch partitions of earlier stages. */
     public boolean needsInputs() {
         return !hasFetchedInputs && task.needsInputs(extracts);
+    }
+
+    /** Returns the range for a duplicate, with the extracts if other workers hold all of them. */
+    public Division.Gap createDuplicateGap() {
+        boolean hasExtracts =
+                extracts.stream()
+                        .allMatch(piece -> piece.isCurrent() && !piece.holders.contains(worker));
+        return new Division.Gap(
+                range, forecast.estimatedMicros, hasExtracts ? extracts : List.of());
     }
 
     public boolean hasDuplicate() {

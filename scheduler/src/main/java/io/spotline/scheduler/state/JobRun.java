@@ -79,7 +79,7 @@ public final class JobRun {
     public final List<Long> completionMicros = new ArrayList<>();
 
     /** The workers on which tasks of this job have failed. */
-    public final Map<WorkerState, WorkerStanding> standings = new LinkedHashMap<>();
+    public final Map<WorkerState, WorkerFailures> failuresByWorker = new LinkedHashMap<>();
 
     /** The highest compute time that this or an earlier leader has reported. */
     private double reportedComputeSeconds;

@@ -95,4 +95,9 @@ public final class Task {
     public long getRestartMicros() {
         return measurement == null ? 0 : measurement.restartMicros;
     }
+
+    @Override
+    public String toString() {
+        return "partition " + index + " of " + stage;
+    }
 }

@@ -84,9 +84,14 @@ public final class WorkerState {
         this.sequenceNumber = sequenceNumber;
     }
 
-    /** Returns whether the worker is a sensible destination for data. */
+    /** Returns whether the worker may get tasks; during a drain, only those that end in time. */
+    public boolean acceptsTasks() {
+        return isRegistered && isRecorded && !isQuarantined && backoffEndMicros == 0;
+    }
+
+    /** Returns whether the worker may be chosen to hold data or to be a relay. Constant time. */
     public boolean acceptsData() {
-        return isRegistered && isRecorded && !isDraining && !isQuarantined && backoffEndMicros == 0;
+        return acceptsTasks() && !isDraining;
     }
 
     public boolean isFailing() {
@@ -116,7 +121,7 @@ public final class WorkerState {
     }
 
     /** Returns whether a new attempt of {@code task} would wait here for an overdue attempt. */
-    public boolean isObstructed(Task task) {
+    public boolean isBlockedByOverdueAttempt(Task task) {
         boolean hasOverdueAttempt = false;
         boolean needsWait = load >= slotCount || task.needsIsolation();
         for (Attempt attempt : attemptsById.values()) {

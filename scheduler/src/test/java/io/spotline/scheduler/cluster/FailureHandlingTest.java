@@ -171,6 +171,25 @@ class FailureHandlingTest {
     }
 
     @Test
+    void keepsLongAttemptsThatEmitSteadily() {
+        startJob(2, 6);
+        cluster.finishTask(1);
+        List<Lease> longLeases = List.of(findFirstLease(1), findFirstLease(2));
+        longLeases.forEach(cluster::startTask);
+
+        for (int second = 0; second < 600; second += 5) {
+            cluster.advanceTime(5_000_000);
+            for (Lease lease : longLeases) {
+                cluster.reportEvent(
+                        lease.workerId(),
+                        WorkerEvent.newBuilder().setActiveAttemptId(lease.task().getAttemptId()));
+            }
+        }
+
+        assertThat(cluster.leases).containsAll(longLeases);
+    }
+
+    @Test
     void keepsTheOnlyAttemptOfALongLastTask() {
         startJob(1, 2);
         cluster.finishTask(1);

@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The compute phase of one attempt, which runs in a slot. */
@@ -23,6 +24,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final Path outputFile;
     private final Cancellation cancellation;
     private final @Nullable RangeEnvironment range;
+    private final AtomicBoolean isActive = new AtomicBoolean();
     private volatile @Nullable Path scratchDirectory;
 
     AttemptEnvironment(
@@ -105,5 +107,15 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public boolean isCancelled() {
         return cancellation.isCancelled();
+    }
+
+    @Override
+    public void recordActivity() {
+        isActive.setOpaque(true);
+    }
+
+    /** Returns whether the task has consumed or emitted a record since the previous call. */
+    boolean pollActivity() {
+        return isActive.getAndSet(false);
     }
 }

@@ -33,6 +33,8 @@ public final class CommandDispatcher {
     /** Running jobs are announced within this time after a registration. */
     private static final Duration JOB_START_DELAY = Duration.ofMillis(50);
 
+    private static final Duration ACTIVITY_REPORT_INTERVAL = Duration.ofSeconds(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
 
     private final TaskServices services;
@@ -46,6 +48,12 @@ public final class CommandDispatcher {
         this.services = services;
         context = services.fetchContext();
         diskMonitor = new DiskMonitor(context.loop(), context.partitions(), this::listFileWriters);
+        context.loop().scheduleAction(ACTIVITY_REPORT_INTERVAL, this::reportActivity);
+    }
+
+    private void reportActivity() {
+        attemptsById.values().forEach(TaskAttempt::reportActivity);
+        context.loop().scheduleAction(ACTIVITY_REPORT_INTERVAL, this::reportActivity);
     }
 
     /** The least work is lost first, and a reader that waits for a rebuild never displaces it. */

@@ -258,6 +258,13 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         }
     }
 
+    /** Tells the leader if the task has consumed or emitted a record since the previous call. */
+    void reportActivity() {
+        if (computeEnvironment != null && computeEnvironment.pollActivity()) {
+            reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
+        }
+    }
+
     private boolean isHead() {
         return spec.getRange().getFirst() == 0;
     }

@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** The failures of one job's tasks on one worker. They have no effect on other jobs. */
-public final class WorkerStanding {
+public final class WorkerFailures {
     /** The stages in which the worker's latest attempt failed. */
     public final Set<StageRun> failedStages = new HashSet<>();
 
@@ -12,7 +12,7 @@ public final class WorkerStanding {
     public int failureCount;
 
     /** Tasks of {@link #failedStages} that failed here and then succeeded on another worker. */
-    public int refutedCount;
+    public int attributedFailureCount;
 
     public int quarantineCount;
 

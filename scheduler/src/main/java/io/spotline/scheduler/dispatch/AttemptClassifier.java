@@ -1,0 +1,172 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.DivisionCost;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
+
+/**
+ * Decides which attempts are slow or hanging. {@link AttemptSplitter}, {@link Speculator} and
+ * {@link HangBreaker} act on the result.
+ */
+public final class AttemptClassifier {
+    private static final double STRAGGLER_FACTOR = 2.5;
+    private static final long MIN_STRAGGLER_MICROS = 500_000;
+
+    /** An attempt that is inactive for this multiple of the stage's longest task is hanging. */
+    private static final double HANGING_FACTOR = 4;
+
+    private static final long MIN_HANGING_MICROS = 30_000_000;
+
+    /** The same bound in a stage without a finished task. */
+    private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
+
+    /** Each cancellation multiplies a task's timeout by this, so one that is only slow finishes. */
+    private static final double HANGING_BACKOFF_FACTOR = 4;
+
+    /** Retries stop waiting for the slot of a straggler after this time. */
+    private static final long MIN_OVERDUE_MICROS = 10_000_000;
+
+    /** The same bound for any attempt in a stage without a finished task. */
+    private static final long FIRST_TASK_OVERDUE_MICROS = 30_000_000;
+
+    /** Longer than the interval between the progress reports of an attempt. */
+    private static final long MAX_SILENCE_MICROS = 8_000_000;
+
+    /** A task is divided only if moving it would take less than this fraction of its time. */
+    private static final double MAX_MOVED_FRACTION = 0.5;
+
+    /** The class of an attempt that is not blocked, in ascending order of severity. */
+    enum Status {
+        /** On time, or slow in a way that a split relieves. */
+        NORMAL,
+        /** Waits for a slot of its worker, and would start earlier on an idle one. */
+        QUEUED,
+        /** Takes much longer than the other tasks of its stage. */
+        STRAGGLING,
+        /** Has neither consumed nor emitted a record for much longer than a task takes. */
+        HANGING
+    }
+
+    private final Attempts attempts;
+    private final CopyCostEstimator copyCosts;
+    private final Outbox outbox;
+
+    public AttemptClassifier(Attempts attempts, CopyCostEstimator copyCosts, Outbox outbox) {
+        this.attempts = attempts;
+        this.copyCosts = copyCosts;
+        this.outbox = outbox;
+    }
+
+    Status classifyAttempt(Attempt attempt) {
+        if (isQueued(attempt)) {
+            return Status.QUEUED;
+        }
+        if (isHanging(attempt)) {
+            return Status.HANGING;
+        }
+        return isStraggling(attempt) ? Status.STRAGGLING : Status.NORMAL;
+    }
+
+    /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
+    boolean isWorthDividing(Attempt attempt) {
+        return attempt.forecast.divisibleCount > 0
+                && DivisionCost.estimateCost(attempt.task, copyCosts.estimateCost()).movedSeconds()
+                        < MAX_MOVED_FRACTION * attempt.task.estimateMicros() / 1e6;
+    }
+
+    /** Updates {@link Attempt#isOverdue} and {@link Attempt#isHanging} in {@code stage}. */
+    void markOverdueAttempts(StageRun stage) {
+        // A rebuild of lost inputs is worth its cost only for an attempt that is far overdue.
+        double rebuildMicros =
+                FIRST_TASK_HANGING_MICROS + HANGING_FACTOR * stage.results.maxTaskMicros;
+        for (Attempt attempt : stage.attempts) {
+            long elapsedMicros = outbox.getNowMicros() - attempt.progressMicros;
+            boolean isLong =
+                    attempt.hasStarted && !attempt.isBlocked && elapsedMicros > MIN_OVERDUE_MICROS;
+            boolean isStraggler = isLong && isStraggling(attempt);
+            attempt.isOverdue =
+                    isStraggler
+                            || (isLong
+                                    && stage.results.count == 0
+                                    && elapsedMicros > FIRST_TASK_OVERDUE_MICROS);
+            if (isStraggler && measureInactiveMicros(attempt) > rebuildMicros) {
+                attempts.markHanging(attempt);
+            }
+        }
+    }
+
+    /** A sink's attempt that has left its slot to upload is still load, so it is not a queue. */
+    private boolean isQueued(Attempt attempt) {
+        if (attempt.hasStarted) {
+            return false;
+        }
+        long nowMicros = outbox.getNowMicros();
+        return (nowMicros - attempt.progressMicros > MIN_OVERDUE_MICROS
+                        && attempt.worker.isBlockedByOverdueAttempt(attempt.task))
+                || (attempt.worker.load > attempt.worker.slotCount
+                        && (attempt.isPartial() || !attempt.task.stage.usesStore())
+                        && !attempt.task.stage.localityDelay.isActive(nowMicros));
+    }
+
+    /** Without a finished task in its stage, nothing tells a hanging attempt from a long one. */
+    private boolean isHanging(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        double timeoutMicros =
+                Math.max(MIN_HANGING_MICROS, HANGING_FACTOR * stage.results.maxTaskMicros)
+                        * Math.pow(HANGING_BACKOFF_FACTOR, attempt.task.hangCancellationCount);
+        return attempt.hasStarted
+                && stage.results.count > 0
+                && attempt.worker.reachesStore
+                && measureInactiveMicros(attempt) > timeoutMicros;
+    }
+
+    private long measureInactiveMicros(Attempt attempt) {
+        return outbox.getNowMicros()
+                - Math.max(
+                        Math.max(attempt.progressMicros, attempt.activityMicros),
+                        attempt.forecast.itemStartMicros);
+    }
+
+    private boolean isStraggling(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        long sinceMicros = attempt.progressMicros;
+        if (attempt.isPartial() || isWorthDividing(attempt)) {
+            // A split relieves a slow attempt, so only one without progress is duplicated.
+            sinceMicros = Math.max(sinceMicros, attempt.forecast.itemStartMicros);
+            if (attempt.forecast.isKnown()
+                    && outbox.getNowMicros()
+                            > Math.max(attempt.forecast.reportMicros, attempt.progressMicros)
+                                    + MAX_SILENCE_MICROS) {
+                return true;
+            }
+        }
+        long elapsedMicros = outbox.getNowMicros() - sinceMicros;
+        if (stage.results.count == 0) {
+            return elapsedMicros > FIRST_TASK_HANGING_MICROS
+                    && stage.attempts.stream()
+                            .allMatch(
+                                    other ->
+                                            other == attempt
+                                                    || other.isAwaitingPieces
+                                                    || !other.hasStarted);
+        }
+        // Time spent waiting for a saturated store says nothing about the worker, and a duplicate
+        // would add to that load.
+        boolean isTail =
+                stage.usesStore()
+                        ? stage.attempts.size() * 20 <= stage.results.count + 20
+                        : stage.attempts.size() <= 4 * stage.results.count;
+        double expectedMicros =
+                Math.max(
+                        stage.results.getMeanTaskMicros(),
+                        (double) attempt.task.partition.computeMicros);
+        return elapsedMicros
+                > MIN_STRAGGLER_MICROS
+                        + (isTail
+                                ? STRAGGLER_FACTOR * expectedMicros
+                                : HANGING_FACTOR * stage.results.maxTaskMicros);
+    }
+}
