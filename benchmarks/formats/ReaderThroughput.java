@@ -1,4 +1,6 @@
 import io.spotline.api.Emitter;
+
+import io.spotline.api.TsvOptions;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.TaskEnvironment;
@@ -68,7 +70,7 @@ public final class ReaderThroughput implements TaskEnvironment {
         return switch (name) {
             case "bytes" -> new ByteCounter();
             case "text" -> new TextFormat();
-            case "tsv" -> new TsvFormat<>(Site.class);
+            case "tsv" -> new TsvFormat<>(Site.class, TsvOptions.DEFAULT);
             case "csv" -> new CsvFormat<>(Site.class, ',');
             case "fastq" -> new FastqFormat();
             case "fasta" -> FastaFormat.createWindowFormat(1 << 16);

@@ -109,5 +109,9 @@ public interface Dataset<T> {
         writeTsv(outputName, OutputOptions.DEFAULT);
     }
 
-    void writeTsv(String outputName, OutputOptions options);
+    default void writeTsv(String outputName, OutputOptions options) {
+        writeTsv(outputName, options, TsvOptions.DEFAULT);
+    }
+
+    void writeTsv(String outputName, OutputOptions options, TsvOptions tsvOptions);
 }

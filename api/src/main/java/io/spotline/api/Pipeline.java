@@ -32,14 +32,23 @@ public interface Pipeline {
     /** Reads one record per line of UTF-8 text, without the line terminator. */
     Dataset<String> readText(String glob);
 
-    /** Reads tab-separated lines without a header; columns map to components by position. */
-    <T extends Record> Dataset<T> readTsv(String glob, Class<T> type);
+    /**
+     * Reads tab-separated lines without a header; columns map to components by position. Quotes are
+     * ordinary text, as {@link Dataset#writeTsv(String)} writes them.
+     */
+    default <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
+        return readTsv(glob, type, TsvOptions.DEFAULT.withLiteralQuotes());
+    }
+
+    <T extends Record> Dataset<T> readTsv(String glob, Class<T> type, TsvOptions options);
 
     /**
      * Reads tab-separated lines after a header. Columns map to components by name, regardless of
      * case and punctuation; other columns are ignored.
      */
     <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type);
+
+    <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type, TsvOptions options);
 
     /**
      * Reads RFC 4180 files, with quoting, and maps columns as {@link #readTsvWithHeader} does. One
@@ -66,11 +75,15 @@ public interface Pipeline {
     /** Returns the lines that {@link #readText} would read. */
     List<String> loadText(String glob);
 
-    /** Returns the records that {@link #readTsv} would read. */
+    /** Returns the records that {@link #readTsv} would read with {@link TsvOptions#DEFAULT}. */
     <T extends Record> List<T> loadTsv(String glob, Class<T> type);
+
+    <T extends Record> List<T> loadTsv(String glob, Class<T> type, TsvOptions options);
 
     /** Returns the records that {@link #readTsvWithHeader} would read. */
     <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type);
+
+    <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type, TsvOptions options);
 
     /** Returns the records that {@link #readCsv} would read. */
     <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator);

@@ -1,5 +1,7 @@
 package io.spotline.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.Arrays;
 
 /** The tab-separated fields of a {@link LineReader}'s current line. Quotes are ordinary text. */
@@ -10,9 +12,17 @@ public final class TabFields extends Fields {
     // Field i spans boundaries[i] to boundaries[i + 1] - 1.
     private int[] boundaries = new int[16];
     private int fieldCount;
+    private final byte[] nullMarker;
+    private final boolean isEmptyNull;
 
     public TabFields(LineReader lines) {
+        this(lines, TsvOptions.DEFAULT);
+    }
+
+    public TabFields(LineReader lines, TsvOptions options) {
         this.lines = lines;
+        this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
+        this.isEmptyNull = options.nullMarker().orElse("").isEmpty();
     }
 
     /** Splits the current line and returns the number of fields. */
@@ -66,12 +76,28 @@ public final class TabFields extends Fields {
         return getEnd(index) - boundaries[index];
     }
 
-    /** Returns whether the field is absent, empty or a single period. */
+    /** Returns whether the field is absent or stands for null; see {@link TsvOptions}. */
     @Override
     public boolean isNull(int index) {
-        return index >= fieldCount
-                || getLength(index) == 0
-                || (getLength(index) == 1 && lines.getBuffer()[boundaries[index]] == '.');
+        if (index >= fieldCount) {
+            return true;
+        }
+        int length = getLength(index);
+        return length == 0
+                ? isEmptyNull
+                : length == nullMarker.length
+                        && startsWith(index, nullMarker[0])
+                        && Arrays.equals(
+                                lines.getBuffer(),
+                                boundaries[index],
+                                getEnd(index),
+                                nullMarker,
+                                0,
+                                length);
+    }
+
+    public boolean startsWith(int index, byte value) {
+        return getLength(index) > 0 && lines.getBuffer()[boundaries[index]] == value;
     }
 
     @Override

@@ -220,13 +220,16 @@ class InputFilesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", " ", "."})
-    void refusesOneColumnTsvValueThatWouldNotReadBack(String name) {
+    void writesOneColumnTsvValueUnchanged(String name) throws Exception {
         Job job =
                 pipeline ->
                         pipeline.range(1).map(Name.class, _ -> new Name(name)).writeTsv("names");
 
-        assertThatThrownBy(() -> LocalRunner.runJob(job, Map.of(), directory.resolve("output")))
-                .hasMessageContaining("the TSV value \"" + name + "\"");
+        LocalRunner.runJob(job, Map.of(), directory.resolve("output"));
+
+        try (Stream<Path> parts = Files.list(directory.resolve("output/names"))) {
+            assertThat(Files.readString(parts.findFirst().orElseThrow())).isEqualTo(name + "\n");
+        }
     }
 
     private void writeInput(String name, String text) throws IOException {

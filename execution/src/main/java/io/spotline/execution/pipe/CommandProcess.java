@@ -62,6 +62,7 @@ final class CommandProcess implements Closeable {
 
     CommandProcess(
             List<String> arguments,
+            CommandLocale locale,
             Path workingDirectory,
             ChecksummedFile outputFile,
             Path errorFile,
@@ -77,9 +78,7 @@ final class CommandProcess implements Closeable {
                 new ProcessBuilder(arguments)
                         .directory(workingDirectory.toFile())
                         .redirectError(errorFile.toFile());
-        // Output must not depend on the worker's locale or time zone.
-        builder.environment().put("LC_ALL", "C");
-        builder.environment().put("TZ", "UTC");
+        locale.applyToEnvironment(builder.environment());
         this.sentinel = new ProcessBuilder(COPY_PROGRAM).start();
         List<Process> pipeline;
         try {

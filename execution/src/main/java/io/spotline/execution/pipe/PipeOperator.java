@@ -26,6 +26,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     private final OperatorContext context;
     private final Command command;
+    private final CommandLocale locale;
     private final Function<? super T, String> formatRecord;
     private final InputFormat<R> outputFormat;
     private final Operator<R> output;
@@ -39,11 +40,13 @@ public final class PipeOperator<T, R> extends Operator<T> {
     public PipeOperator(
             OperatorContext context,
             Command command,
+            CommandLocale locale,
             Function<? super T, String> formatRecord,
             InputFormat<R> outputFormat,
             Operator<R> output) {
         this.context = context;
         this.command = command;
+        this.locale = locale;
         this.formatRecord = formatRecord;
         this.outputFormat = outputFormat;
         this.output = output;
@@ -119,6 +122,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
         return new Batch(
                 new CommandProcess(
                         command.arguments(),
+                        locale,
                         workingDirectory,
                         outputFile,
                         directory.resolve("stderr"),

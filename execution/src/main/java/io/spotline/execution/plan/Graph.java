@@ -34,11 +34,16 @@ final class Graph {
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+    final FormatVersion formatVersion;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
     private final Set<String> outputNames = new HashSet<>();
     private long broadcastLimitBytes = DEFAULT_BROADCAST_LIMIT_BYTES;
     private boolean isClosed;
+
+    Graph(FormatVersion formatVersion) {
+        this.formatVersion = formatVersion;
+    }
 
     /**
      * Adds a node, named after {@code kind} and the caller's source line.

@@ -8,6 +8,7 @@ import io.spotline.api.KeyedDataset;
 import io.spotline.api.LookupFunction;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.PartitionProcessor;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.Aggregation;
 import io.spotline.execution.operator.BroadcastOperators;
 import io.spotline.execution.operator.KeyDefinition;
@@ -17,6 +18,7 @@ import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.SinkOutput;
 import io.spotline.execution.operator.StageReader;
+import io.spotline.execution.pipe.CommandLocale;
 import io.spotline.execution.pipe.OutputLinesFormat;
 import io.spotline.execution.pipe.PipeOperator;
 import io.spotline.execution.pipe.SideFiles;
@@ -149,9 +151,11 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public <R> Dataset<R> pipe(
             Command command, Function<? super T, String> formatRecord, InputFormat<R> format) {
+        CommandLocale locale =
+                graph.formatVersion == FormatVersion.V0 ? CommandLocale.ASCII : CommandLocale.UTF_8;
         OperatorFactory<T, R> factory =
                 (context, output) ->
-                        new PipeOperator<>(context, command, formatRecord, format, output);
+                        new PipeOperator<>(context, command, locale, formatRecord, format, output);
         List<Node> parents = new ArrayList<>(List.of(node));
         Dataset<SideFiles.Chunk> sideFiles = null;
         for (String glob : command.sideFileGlobs()) {
@@ -250,8 +254,14 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
-    public void writeTsv(String outputName, OutputOptions options) {
-        addSink("writeTsv", outputName, ".tsv", LineFormat.createTsvFormat(type), options);
+    public void writeTsv(String outputName, OutputOptions options, TsvOptions tsvOptions) {
+        addSink(
+                        "writeTsv",
+                        outputName,
+                        ".tsv",
+                        LineFormat.createTsvFormat(type, tsvOptions),
+                        options)
+                .addFunctions(tsvOptions.toString());
     }
 
     /** See {@link Node#addFunctions}. */

@@ -4,6 +4,7 @@ import io.spotline.api.Dataset;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.InputFormat;
 import io.spotline.api.Pipeline;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.source.CsvFormat;
@@ -54,13 +55,21 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
-    public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
-        return addFileSource(glob, new TsvFormat<>(type)).addFunctions("without header");
+    public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type, TsvOptions options) {
+        return addFileSource(glob, new TsvFormat<>(type, options))
+                .addFunctions("without header " + options);
     }
 
     @Override
     public <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type) {
-        return addFileSource(glob, TsvFormat.createHeaderFormat(type)).addFunctions("with header");
+        return readTsvWithHeader(glob, type, getDefaultTsvOptions());
+    }
+
+    @Override
+    public <T extends Record> Dataset<T> readTsvWithHeader(
+            String glob, Class<T> type, TsvOptions options) {
+        return addFileSource(glob, TsvFormat.createHeaderFormat(type, options))
+                .addFunctions("with header " + options);
     }
 
     @Override
@@ -104,12 +113,23 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> List<T> loadTsv(String glob, Class<T> type) {
-        return load(glob, new TsvFormat<>(type));
+        return loadTsv(glob, type, getDefaultTsvOptions());
+    }
+
+    @Override
+    public <T extends Record> List<T> loadTsv(String glob, Class<T> type, TsvOptions options) {
+        return load(glob, new TsvFormat<>(type, options));
     }
 
     @Override
     public <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type) {
-        return load(glob, TsvFormat.createHeaderFormat(type));
+        return loadTsvWithHeader(glob, type, getDefaultTsvOptions());
+    }
+
+    @Override
+    public <T extends Record> List<T> loadTsvWithHeader(
+            String glob, Class<T> type, TsvOptions options) {
+        return load(glob, TsvFormat.createHeaderFormat(type, options));
     }
 
     @Override
@@ -125,6 +145,12 @@ final class GraphPipeline implements Pipeline {
     @Override
     public byte[] loadBytes(String glob) {
         return pinnedInputs.loadBytes(glob);
+    }
+
+    private TsvOptions getDefaultTsvOptions() {
+        return graph.formatVersion == FormatVersion.V0
+                ? TsvOptions.DEFAULT.withLiteralQuotes()
+                : TsvOptions.DEFAULT;
     }
 
     private <T> GraphDataset<T> addFileSource(String glob, InputFormat<T> format) {

@@ -57,7 +57,7 @@ public final class PlannedJob implements LoadedJob {
         ClassLoader classLoader = job.getClass().getClassLoader();
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            Graph graph = new Graph();
+            Graph graph = new Graph(FormatVersion.findVersion(context));
             PinnedInputs pinnedInputs = context.createPinnedInputs();
             job.define(new GraphPipeline(graph, context.arguments(), pinnedInputs));
             List<PlannedStage> stages =
@@ -66,6 +66,7 @@ public final class PlannedJob implements LoadedJob {
                     StageGraph.newBuilder()
                             .addAllStages(stages.stream().map(PlannedStage::stage).toList())
                             .setFingerprint(graph.computeFingerprint())
+                            .setFormatVersion(graph.formatVersion.number)
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
             switch (context) {

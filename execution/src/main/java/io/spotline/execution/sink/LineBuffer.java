@@ -29,19 +29,39 @@ final class LineBuffer {
         appendTerminated(Utf8.encodeText(line), '\n');
     }
 
-    /** Replaces the tab after the last field of the row at {@code rowStart} by a line feed. */
-    void endRow(int rowStart) {
-        // Only a space or a non-ASCII (negative) byte can start a row that readers would alter.
-        if (bytes[rowStart] <= ' ') {
-            checkRowStart(new String(bytes, rowStart, length - 1 - rowStart, UTF_8));
-        }
+    /** Replaces the tab after the last field by a line feed. */
+    void endRow() {
         bytes[length - 1] = '\n';
     }
 
-    void appendNullField() {
-        reserveBytes(2);
-        bytes[length++] = '.';
-        bytes[length++] = '\t';
+    /** Throws if readers would skip or alter the unterminated row at {@code rowStart}. */
+    void checkRow(int rowStart) {
+        // Only a tab, a space or a non-ASCII (negative) byte can start such a row.
+        if (bytes[rowStart] > ' ') {
+            return;
+        }
+        String row = new String(bytes, rowStart, length - 1 - rowStart, UTF_8);
+        if (row.startsWith("\uFEFF")) {
+            throw createValueException(
+                    row, "starts with U+FEFF, which is read as a byte order mark");
+        }
+        if (row.chars().allMatch(character -> character == ' ')) {
+            throw createValueException(row, "is skipped as a blank line");
+        }
+    }
+
+    /** Throws if the last field, which holds a value, equals {@code nullMarker}. */
+    void checkLastField(byte[] nullMarker) {
+        int start = length - 1 - nullMarker.length;
+        if (start >= 0
+                && (start == 0 || bytes[start - 1] == '\t' || bytes[start - 1] == '\n')
+                && Arrays.equals(bytes, start, length - 1, nullMarker, 0, nullMarker.length)) {
+            throw createValueException(new String(nullMarker, UTF_8), "equals nullMarker");
+        }
+    }
+
+    void appendNullField(byte[] nullMarker) {
+        appendTerminated(nullMarker, '\t');
     }
 
     void appendIntegerField(long value) {
@@ -73,10 +93,6 @@ final class LineBuffer {
     }
 
     void appendBytesField(byte[] value) {
-        if (value.length == 0 || (value.length == 1 && value[0] == '.')) {
-            throw createValueException(
-                    new String(value, UTF_8), "would be read as null; write null instead");
-        }
         int index = ByteArrays.findByteOutside(value, 0, value.length, ' ', '~');
         for (; index < value.length; index++) {
             if (value[index] == '\t' || value[index] == '\n' || value[index] == '\r') {
@@ -94,19 +110,9 @@ final class LineBuffer {
         appendTerminated(value, '\t');
     }
 
-    private static void checkRowStart(String row) {
-        if (row.startsWith("\uFEFF")) {
-            throw createValueException(
-                    row, "starts with U+FEFF, which would be read as a byte order mark; remove it");
-        }
-        if (row.chars().allMatch(character -> character == ' ')) {
-            throw createValueException(row, "would be skipped as a blank line; write null instead");
-        }
-    }
-
     private static IllegalArgumentException createValueException(String value, String cause) {
         return new IllegalArgumentException(
-                "the TSV value \"%.80s\" %s, or format the line with writeText"
+                "the TSV value \"%.80s\" %s, so it cannot be read back; change the value or nullMarker"
                         .formatted(value, cause));
     }
 

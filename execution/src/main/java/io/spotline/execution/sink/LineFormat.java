@@ -1,5 +1,6 @@
 package io.spotline.execution.sink;
 
+import io.spotline.api.TsvOptions;
 import java.util.function.Function;
 
 /** Formats a record as one line. Stateless, so one instance serves all tasks of a sink. */
@@ -11,8 +12,8 @@ public abstract sealed class LineFormat<T> permits LineFormat.TextLineFormat, Ts
     /**
      * Throws {@link IllegalArgumentException} unless {@code type} is a scalar or a record of them.
      */
-    public static <T> LineFormat<T> createTsvFormat(Class<T> type) {
-        return new TsvLineFormat<>(type);
+    public static <T> LineFormat<T> createTsvFormat(Class<T> type, TsvOptions options) {
+        return new TsvLineFormat<>(type, options);
     }
 
     /** Appends {@code record} and a line feed. */

@@ -41,7 +41,7 @@ public final class PartFileWriter<T> implements Closeable {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} for a value that would not be read back as it is. */
+    /** Throws {@link IllegalArgumentException} for a value that the format cannot represent. */
     public void writeRecord(T record) throws IOException {
         format.appendLine(record, buffer);
         recordCount++;

@@ -1,7 +1,9 @@
 package io.spotline.execution.sink;
 
 import static java.lang.invoke.MethodType.methodType;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.spotline.api.TsvOptions;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
@@ -13,9 +15,14 @@ import java.util.Objects;
 final class TsvLineFormat<T> extends LineFormat<T> {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
+    private final byte[] nullMarker;
+    // An explicit null marker asks for a round trip.
+    private final boolean checksRoundTrip;
     private final MethodHandle appendFields;
 
-    TsvLineFormat(Class<T> type) {
+    TsvLineFormat(Class<T> type, TsvOptions options) {
+        this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
+        this.checksRoundTrip = options.nullMarker().isPresent();
         if (type.isRecord() && type.getRecordComponents().length == 0) {
             throw new IllegalArgumentException("type=" + type.getName() + " has no components");
         }
@@ -41,11 +48,13 @@ final class TsvLineFormat<T> extends LineFormat<T> {
         } catch (Throwable exception) {
             throw new UndeclaredThrowableException(exception);
         }
-        buffer.endRow(rowStart);
+        if (checksRoundTrip) {
+            buffer.checkRow(rowStart);
+        }
+        buffer.endRow();
     }
 
-    private static MethodHandle createRecordAppender(Class<?> type)
-            throws ReflectiveOperationException {
+    private MethodHandle createRecordAppender(Class<?> type) throws ReflectiveOperationException {
         MethodHandle appender = MethodHandles.empty(methodType(void.class, LineBuffer.class, type));
         for (RecordComponent component : type.getRecordComponents()) {
             Method accessor = component.getAccessor();
@@ -62,7 +71,7 @@ final class TsvLineFormat<T> extends LineFormat<T> {
     }
 
     /** Returns a handle that takes a {@link LineBuffer} and a value of {@code type}. */
-    private static MethodHandle createFieldAppender(Class<?> type, String description)
+    private MethodHandle createFieldAppender(Class<?> type, String description)
             throws ReflectiveOperationException {
         Class<?> valueType = methodType(type).unwrap().returnType();
         MethodHandle appender;
@@ -86,6 +95,10 @@ final class TsvLineFormat<T> extends LineFormat<T> {
                             + " enum. Use writeText for other types");
         }
         appender = appender.asType(methodType(void.class, LineBuffer.class, type));
+        if (checksRoundTrip) {
+            appender =
+                    MethodHandles.foldArguments(bindNullMarker("checkLastField", type), appender);
+        }
         if (type.isPrimitive()) {
             return appender;
         }
@@ -94,8 +107,17 @@ final class TsvLineFormat<T> extends LineFormat<T> {
                         .asType(methodType(boolean.class, type));
         return MethodHandles.guardWithTest(
                 MethodHandles.dropArguments(isNull, 0, LineBuffer.class),
-                MethodHandles.dropArguments(findAppender("appendNullField"), 1, type),
+                bindNullMarker("appendNullField", type),
                 appender);
+    }
+
+    /** Returns a handle that takes a {@link LineBuffer} and ignores a value of {@code type}. */
+    private MethodHandle bindNullMarker(String name, Class<?> type)
+            throws ReflectiveOperationException {
+        MethodHandle method =
+                MethodHandles.insertArguments(
+                        findAppender(name, byte[].class), 1, (Object) nullMarker);
+        return MethodHandles.dropArguments(method, 1, type);
     }
 
     private static MethodHandle findAppender(String name, Class<?>... parameterTypes)

@@ -6,6 +6,7 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TabFields;
+import io.spotline.api.TsvOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,21 +19,23 @@ public final class TsvFormat<T> implements InputFormat<T> {
     private final Class<T> type;
     private final RowParser<T> parser;
     private final boolean hasHeader;
+    private final TsvOptions options;
 
     /** Reads files without a header; columns map to components by position. */
-    public TsvFormat(Class<T> type) {
-        this(type, false);
+    public TsvFormat(Class<T> type, TsvOptions options) {
+        this(type, false, options);
     }
 
-    private TsvFormat(Class<T> type, boolean hasHeader) {
+    private TsvFormat(Class<T> type, boolean hasHeader, TsvOptions options) {
         this.type = type;
         this.parser = new RowParser<>(type);
         this.hasHeader = hasHeader;
+        this.options = options;
     }
 
     /** Reads files whose first line is a header; columns map to components by name. */
-    public static <T> TsvFormat<T> createHeaderFormat(Class<T> type) {
-        return new TsvFormat<>(type, true);
+    public static <T> TsvFormat<T> createHeaderFormat(Class<T> type, TsvOptions options) {
+        return new TsvFormat<>(type, true, options);
     }
 
     @Override
@@ -57,11 +60,13 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 }
                 fieldIndexes = parser.findFieldIndexes(columnNames);
             }
-            TabFields fields = new TabFields(lines);
+            TabFields fields = new TabFields(lines, options);
+            // With a null marker, a row of only tabs is a record of empty strings or of nulls.
+            boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty();
             while (lines.readNonBlankLine()) {
                 int fieldCount = fields.splitLine();
                 boolean hasOnlyTabs = lines.getLength() == fieldCount - 1;
-                if (hasHeader && hasOnlyTabs) {
+                if (skipsEmptyRows && hasOnlyTabs) {
                     continue;
                 }
                 if (fieldCount != columnNames.size()) {
@@ -69,9 +74,34 @@ public final class TsvFormat<T> implements InputFormat<T> {
                             "found %d tab-separated columns, expected %d: %.500s"
                                     .formatted(fieldCount, columnNames.size(), columnNames));
                 }
+                if (!options.hasLiteralQuotes()) {
+                    rejectQuotedFields(fields, fieldIndexes);
+                }
                 output.emit(parser.parseRow(fields, fieldIndexes));
             }
         }
+    }
+
+    private static void rejectQuotedFields(TabFields fields, int[] fieldIndexes) {
+        for (int index : fieldIndexes) {
+            if (fields.startsWith(index, (byte) '"') && isQuotedCell(fields.decodeString(index))) {
+                throw fields.createException(
+                        index,
+                        "a value without a spreadsheet's quotes; to remove them, use readCsv or"
+                                + " loadCsv with the separator '\\t', and to keep them, pass"
+                                + " TsvOptions.DEFAULT.withLiteralQuotes()");
+            }
+        }
+    }
+
+    /** Spreadsheets quote a value with a list separator or a quote, and double its own quotes. */
+    private static boolean isQuotedCell(String text) {
+        if (text.length() < 2 || !text.endsWith("\"")) {
+            return false;
+        }
+        String content = text.substring(1, text.length() - 1);
+        return !content.replace("\"\"", "").contains("\"")
+                && content.chars().anyMatch(character -> ",;\"".indexOf(character) >= 0);
     }
 
     private static List<String> readHeader(FileSplit split) throws IOException {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.spotline.api.Command;
 import io.spotline.api.Job;
 import io.spotline.api.OutputOptions;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.TsvFormat;
@@ -52,6 +53,24 @@ class PipeTest {
     }
 
     @Test
+    void passesNonAsciiTextThroughJavaCommand() throws Exception {
+        Path source =
+                Files.writeString(
+                        directory.resolve("Echo.java"),
+                        "void main() { System.out.println(IO.readln()); }");
+        String launcher = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertThat(runPipe("TNF-α\n", Command.create(launcher, source.toString())))
+                .isEqualTo("TNF-α\n");
+    }
+
+    @Test
+    void sortsByBytes() throws Exception {
+        assertThat(runPipe("😀\né\na\n_\nB\n", Command.create("sort")))
+                .isEqualTo("B\n_\na\né\n😀\n");
+    }
+
+    @Test
     void keepsEmptyLineAtEndOfBatch() throws Exception {
         assertThat(runPipe("a\n\nb\n", Command.create("cat").withBatchBytes(3)))
                 .isEqualTo("a\n\nb\n");
@@ -82,7 +101,7 @@ class PipeTest {
                                 .pipe(
                                         Command.create("wc", "-l"),
                                         Count::toString,
-                                        new TsvFormat<>(Count.class))
+                                        new TsvFormat<>(Count.class, TsvOptions.DEFAULT))
                                 .writeTsv("lines", options));
 
         Path part = listParts().getFirst();
@@ -280,6 +299,7 @@ class PipeTest {
         Path outputFile = directory.resolve("stdout");
         return new CommandProcess(
                 List.of("sh", "-c", script),
+                CommandLocale.UTF_8,
                 directory,
                 new ChecksummedFile(
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),

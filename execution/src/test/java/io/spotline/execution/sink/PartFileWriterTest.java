@@ -1,10 +1,12 @@
 package io.spotline.execution.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.OutputOptions;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.source.InMemoryObject;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -45,7 +48,12 @@ class PartFileWriterTest {
                                 DayOfWeek.MONDAY),
                         new Row(0, null, null, null, 1, 2, false, 'y', null));
 
-        assertThat(writePart(LineFormat.createTsvFormat(Row.class), OutputOptions.DEFAULT, 0, rows))
+        assertThat(
+                        writePart(
+                                LineFormat.createTsvFormat(Row.class, TsvOptions.DEFAULT),
+                                OutputOptions.DEFAULT,
+                                0,
+                                rows))
                 .asString()
                 .isEqualTo(
                         "-5\t7\té\tA\t0.25\t0.1\ttrue\tx\tMONDAY\n0\t.\t.\t.\t1.0\t2.0\tfalse\ty\t.\n");
@@ -61,7 +69,7 @@ class PartFileWriterTest {
 
         assertThat(
                         writePart(
-                                LineFormat.createTsvFormat(Long.class),
+                                LineFormat.createTsvFormat(Long.class, TsvOptions.DEFAULT),
                                 OutputOptions.DEFAULT,
                                 0,
                                 values))
@@ -76,7 +84,7 @@ class PartFileWriterTest {
     @ParameterizedTest
     @ValueSource(strings = {"a\tb", "é 0123456789\n", "\r"})
     void rejectsSeparatorInTsvValue(String value) {
-        LineFormat<String> format = LineFormat.createTsvFormat(String.class);
+        LineFormat<String> format = LineFormat.createTsvFormat(String.class, TsvOptions.DEFAULT);
 
         assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, List.of(value)))
                 .isInstanceOf(IllegalArgumentException.class)
@@ -85,12 +93,44 @@ class PartFileWriterTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", ".", " ", "   ", "\uFEFFa"})
-    void rejectsTsvValueThatWouldNotReadBack(String value) {
-        LineFormat<String> format = LineFormat.createTsvFormat(String.class);
+    void writesTsvValueUnchanged(String value) throws IOException {
+        LineFormat<String> format = LineFormat.createTsvFormat(String.class, TsvOptions.DEFAULT);
 
-        assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, List.of("a", value)))
+        assertThat(writePart(format, OutputOptions.DEFAULT, 0, List.of("a", value)))
+                .asString(UTF_8)
+                .isEqualTo("a\n" + value + "\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "NA", " ", "   ", "\uFEFFa"})
+    void rejectsValueThatWouldNotReadBackWithNullMarker(String value) {
+        LineFormat<String> format =
+                LineFormat.createTsvFormat(String.class, TsvOptions.DEFAULT.withNullMarker("NA"));
+
+        assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, List.of("DNA", value)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("the TSV value \"" + value + "\"");
+    }
+
+    @Test
+    void readsEveryValueBackWithNullMarker() throws IOException {
+        record Pair(String first, String second) {}
+        TsvOptions options = TsvOptions.DEFAULT.withNullMarker("\\N").withLiteralQuotes();
+        List<String> values = Arrays.asList(null, "", ".", " ", "a\\N", "\\n", "\"a, b\"");
+        List<Pair> pairs = new ArrayList<>();
+        values.forEach(first -> values.forEach(second -> pairs.add(new Pair(first, second))));
+
+        byte[] part =
+                writePart(
+                        LineFormat.createTsvFormat(Pair.class, options),
+                        OutputOptions.DEFAULT.withHeader("first\tsecond"),
+                        0,
+                        pairs);
+
+        assertThat(
+                        new InMemoryObject(part)
+                                .readRecords(TsvFormat.createHeaderFormat(Pair.class, options)))
+                .isEqualTo(pairs);
     }
 
     @Test
@@ -104,9 +144,15 @@ class PartFileWriterTest {
                         new Pair("é?", "\"😀\""));
 
         byte[] part =
-                writePart(LineFormat.createTsvFormat(Pair.class), OutputOptions.DEFAULT, 0, pairs);
+                writePart(
+                        LineFormat.createTsvFormat(Pair.class, TsvOptions.DEFAULT),
+                        OutputOptions.DEFAULT,
+                        0,
+                        pairs);
 
-        assertThat(new InMemoryObject(part).readRecords(new TsvFormat<>(Pair.class)))
+        assertThat(
+                        new InMemoryObject(part)
+                                .readRecords(new TsvFormat<>(Pair.class, TsvOptions.DEFAULT)))
                 .isEqualTo(pairs);
     }
 
@@ -114,7 +160,8 @@ class PartFileWriterTest {
     void rejectsUnpairedSurrogate() {
         List<String> values = List.of("a😀".substring(0, 2));
 
-        for (LineFormat<String> format : List.of(TEXT, LineFormat.createTsvFormat(String.class))) {
+        for (LineFormat<String> format :
+                List.of(TEXT, LineFormat.createTsvFormat(String.class, TsvOptions.DEFAULT))) {
             assertThatThrownBy(() -> writePart(format, OutputOptions.DEFAULT, 0, values))
                     .hasMessageContaining("unpaired surrogate");
         }

@@ -10,6 +10,7 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.TsvOptions;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -174,7 +175,7 @@ class SourceReaderTest {
     void parsesNonFiniteNumbers(String text, double expected) throws IOException {
         assertThat(
                         new InMemoryObject("a\t" + text + "\t" + text)
-                                .readRecords(new TsvFormat<>(Score.class)))
+                                .readRecords(new TsvFormat<>(Score.class, TsvOptions.DEFAULT)))
                 .containsExactly(new Score("a", expected, (float) expected));
     }
 
@@ -184,6 +185,9 @@ class SourceReaderTest {
         InMemoryObject object = new InMemoryObject(text);
 
         assertThat(object.readRecords(new CsvFormat<>(Score.class, ','))).isEmpty();
-        assertThat(object.readRecords(TsvFormat.createHeaderFormat(Score.class), 2)).isEmpty();
+        assertThat(
+                        object.readRecords(
+                                TsvFormat.createHeaderFormat(Score.class, TsvOptions.DEFAULT), 2))
+                .isEmpty();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.TsvOptions;
 import java.io.IOException;
 import java.time.DayOfWeek;
 import java.util.List;
@@ -14,6 +15,7 @@ import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableFormatsTest {
     private record Sample(int sampleId, String name) {}
@@ -29,7 +31,9 @@ class TableFormatsTest {
     void parsesEveryScalarType() throws IOException {
         String line = "-9223372036854775808\t+7\t.\t1e-3\t0.5\tTRUE\té\tMONDAY\tACGT\n";
 
-        assertThat(new InMemoryObject(line).readRecords(new TsvFormat<>(Scalars.class)))
+        assertThat(
+                        new InMemoryObject(line)
+                                .readRecords(new TsvFormat<>(Scalars.class, TsvOptions.DEFAULT)))
                 .usingRecursiveFieldByFieldElementComparator()
                 .containsExactly(
                         new Scalars(
@@ -52,14 +56,18 @@ class TableFormatsTest {
             String line = digits + "\t" + digits;
             assertThat(
                             new InMemoryObject(line + "\n" + line)
-                                    .readRecords(new TsvFormat<>(Longs.class)))
+                                    .readRecords(new TsvFormat<>(Longs.class, TsvOptions.DEFAULT)))
                     .containsExactly(new Longs(value, value), new Longs(value, value));
             for (int index = 0; index < length; index++) {
                 for (char other : "/:a\u007fé".toCharArray()) {
                     StringBuilder invalid = new StringBuilder(digits);
                     invalid.setCharAt(index, other);
                     InMemoryObject object = new InMemoryObject("1234567890\t" + invalid);
-                    assertThatThrownBy(() -> object.readRecords(new TsvFormat<>(Longs.class)))
+                    assertThatThrownBy(
+                                    () ->
+                                            object.readRecords(
+                                                    new TsvFormat<>(
+                                                            Longs.class, TsvOptions.DEFAULT)))
                             .hasMessageContaining("expected an integer");
                 }
             }
@@ -74,7 +82,9 @@ class TableFormatsTest {
                 .containsExactly(new Sample(1, null));
         assertThat(
                         new InMemoryObject(text.replace(',', '\t'))
-                                .readRecords(TsvFormat.createHeaderFormat(Sample.class)))
+                                .readRecords(
+                                        TsvFormat.createHeaderFormat(
+                                                Sample.class, TsvOptions.DEFAULT)))
                 .containsExactly(new Sample(1, null));
     }
 
@@ -82,9 +92,44 @@ class TableFormatsTest {
     void rejectsQuotedTsvHeader() {
         InMemoryObject object = new InMemoryObject("\"sample_id\"\t\"name\"\n1\t\"x\"\n");
 
-        assertThatThrownBy(() -> object.readRecords(TsvFormat.createHeaderFormat(Sample.class)))
+        assertThatThrownBy(
+                        () ->
+                                object.readRecords(
+                                        TsvFormat.createHeaderFormat(
+                                                Sample.class, TsvOptions.DEFAULT)))
                 .isInstanceOf(MalformedRecordException.class)
                 .hasMessageContaining("readCsv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"liver, left lobe\"", "\"a;b\"", "\"5\"\" disk\""})
+    void rejectsTsvCellThatSpreadsheetQuoted(String cell) throws IOException {
+        InMemoryObject object = new InMemoryObject("sample_id\tname\n1\t" + cell + "\n");
+
+        assertThatThrownBy(
+                        () ->
+                                object.readRecords(
+                                        TsvFormat.createHeaderFormat(
+                                                Sample.class, TsvOptions.DEFAULT)))
+                .isInstanceOf(MalformedRecordException.class)
+                .hasMessageContainingAll("line 2: column 2", "loadCsv");
+        assertThat(
+                        object.readRecords(
+                                TsvFormat.createHeaderFormat(
+                                        Sample.class, TsvOptions.DEFAULT.withLiteralQuotes())))
+                .containsExactly(new Sample(1, cell));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"", "\"a\"", "\"a\", \"b\"", "\"a, b", "5\", 6\""})
+    void keepsOtherQuotesInTsv(String cell) throws IOException {
+        InMemoryObject object =
+                new InMemoryObject("sample_id\tname\tunused\n1\t" + cell + "\t\"a, b\"");
+
+        assertThat(
+                        object.readRecords(
+                                TsvFormat.createHeaderFormat(Sample.class, TsvOptions.DEFAULT)))
+                .containsExactly(new Sample(1, cell));
     }
 
     @Test
@@ -95,7 +140,9 @@ class TableFormatsTest {
             assertThat(
                             new InMemoryObject(text)
                                     .readRecords(
-                                            TsvFormat.createHeaderFormat(Sample.class), splitBytes))
+                                            TsvFormat.createHeaderFormat(
+                                                    Sample.class, TsvOptions.DEFAULT),
+                                            splitBytes))
                     .containsExactly(new Sample(1, "x"), new Sample(2, null), new Sample(3, null));
         }
     }
@@ -114,14 +161,15 @@ class TableFormatsTest {
     void rejectsBadTsvRow(String row, String expectedMessage) {
         InMemoryObject object = new InMemoryObject("1\ta\n" + row.replace('>', '\t'));
 
-        assertThatThrownBy(() -> object.readRecords(new TsvFormat<>(Sample.class)))
+        assertThatThrownBy(
+                        () -> object.readRecords(new TsvFormat<>(Sample.class, TsvOptions.DEFAULT)))
                 .isInstanceOf(MalformedRecordException.class)
                 .hasMessageContaining(expectedMessage);
     }
 
     @Test
     void rejectsComponentThatIsNoScalar() {
-        assertThatThrownBy(() -> new TsvFormat<>(Nested.class))
+        assertThatThrownBy(() -> new TsvFormat<>(Nested.class, TsvOptions.DEFAULT))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("component names");
     }
@@ -165,7 +213,10 @@ class TableFormatsTest {
                             new InMemoryObject("sampleId,name\n" + rows)
                                     .readRecords(new CsvFormat<>(Sample.class, ',')))
                     .hasSizeLessThanOrEqualTo(rows.length());
-            assertThat(new InMemoryObject(rows).readRecords(new TsvFormat<>(Sample.class), 3))
+            assertThat(
+                            new InMemoryObject(rows)
+                                    .readRecords(
+                                            new TsvFormat<>(Sample.class, TsvOptions.DEFAULT), 3))
                     .hasSizeLessThanOrEqualTo(rows.length());
         } catch (MalformedRecordException exception) {
             assertThat(exception).hasMessageStartingWith(InMemoryObject.URI);

@@ -1,0 +1,35 @@
+package io.spotline.execution.plan;
+
+import io.spotline.protocol.message.JobStart;
+
+/**
+ * The rules by which a job reads files and runs commands. A job pins them at submission, so that an
+ * unfinished job of an earlier release still gives its recorded digests. The number is stored as
+ * {@code StageGraph.format_version}.
+ */
+enum FormatVersion {
+    /** Up to release 0.2.0: commands run under {@code LC_ALL=C}, and TSV quotes are literal. */
+    V0(0),
+    V1(1);
+
+    final int number;
+
+    FormatVersion(int number) {
+        this.number = number;
+    }
+
+    static FormatVersion findVersion(DefinitionContext context) {
+        if (!(context instanceof DefinitionContext.Worker(JobStart start))) {
+            return V1;
+        }
+        int number = start.getGraph().getFormatVersion();
+        for (FormatVersion version : values()) {
+            if (version.number == number) {
+                return version;
+            }
+        }
+        throw new IllegalArgumentException(
+                "format_version=%d of the job is from a later release; upgrade the workers"
+                        .formatted(number));
+    }
+}
