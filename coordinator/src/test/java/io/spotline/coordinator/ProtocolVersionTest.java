@@ -76,7 +76,7 @@ class ProtocolVersionTest {
     }
 
     @Test
-    void sendsReasonInsteadOfInvitationToWorkerWithoutVersion() throws Exception {
+    void sendsItsReleaseInsteadOfInvitationToWorkerWithoutVersion() throws Exception {
         group.listJobIds();
         CompletableFuture<LeaderMessage> reply = new CompletableFuture<>();
         try (Transport transport = new Transport(group.credentials, "standby", 1)) {
@@ -108,8 +108,8 @@ class ProtocolVersionTest {
         }
 
         assertThat(reply.get().getInvitationEpoch()).isZero();
-        assertThat(reply.get().getNotLeader().getLeaderAddress())
-                .contains("the worker has release 0.1.0", OWN_RELEASE);
+        assertThat(reply.get().hasNotLeader()).isTrue();
+        assertThat(reply.get().getRelease()).isEqualTo(Releases.CURRENT);
     }
 
     @Test

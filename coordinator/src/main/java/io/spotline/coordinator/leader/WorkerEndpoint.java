@@ -92,11 +92,9 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         if (refusedConnections.add(connection)) {
             String reason = Releases.formatMismatch(role, release, "the coordinator");
             LOG.error("refusing {}: {}", connection.getRemoteAddress(), reason);
-            // Release 0.1.0 ignores the release field, but logs a leader address that is invalid.
-            String hint = release.getProtocolVersion() == 0 ? reason : "";
             connection.sendMessage(
                     LeaderMessage.newBuilder()
-                            .setNotLeader(NotLeader.newBuilder().setLeaderAddress(hint))
+                            .setNotLeader(NotLeader.getDefaultInstance())
                             .setRelease(Releases.CURRENT)
                             .build());
         }
