@@ -7,7 +7,8 @@ change. No test read anything that an earlier build had written. No protocol had
 
 ## Fixtures
 
-`system-tests/src/test/resources/release-0.1.0/` holds the disks of a killed 0.1.0 cluster (372 KB), and their generator.
+`system-tests/src/test/resources/releases/` holds the disks of a killed cluster of each release (372 KB for 0.1.0, 540 KB for 0.2.0),
+and their generator.
 
 | Obstacle | Rejected | Chosen |
 | --- | --- | --- |
@@ -17,6 +18,20 @@ change. No test read anything that an earlier build had written. No protocol had
 
 There are two stopped jobs, because a late stop records more digests, and an early one leaves more layouts for the new build to choose.
 With `MIN_TASK_BYTES` halved, both tests that finish the jobs fail.
+
+### Release 0.2.0
+
+Commit `9a20082`. Its job extends that of 0.1.0, and stops four times:
+
+| Stopped at | A later build must | Covers |
+| --- | --- | --- |
+| The join's right side | choose all further layouts, and give the same output | Combiners that flush on their key count, bypass their table, and flush on their input size. The last bit of each floating-point sum reaches the output. |
+| The shuffle of a lookup table | read a bit-packed checkpoint | The one new block encoding. The others are in the fixtures of 0.1.0. |
+| The responses of the second lookup | read saved requests, responses and a combiner's output | Partitioned lookups, and the unused stages of a broadcast one |
+| The second slow stage | rebuild 30 stages with their recorded digests | Digests that 0.2.0 recorded for tasks that it divided by key and by ordinal |
+
+No job stops right after the large combiner: its checkpoint has 5.6 MB of floating-point values, which do not compress. Pieces are
+never stored in a checkpoint, so a divided stage leaves only digests.
 
 ## Protocol version
 

@@ -22,12 +22,12 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * Runs this build's processes on the disks of a cluster of release 0.1.0. The Raft storage fixes
- * the coordinator's host name and port, so a hosts file gives each instance its own loopback
+ * Runs this build's processes on the disks of a cluster of an earlier release. The Raft storage
+ * fixes the coordinator's host name and port, so a hosts file gives each instance its own loopback
  * address.
  */
 final class FrozenCluster implements AutoCloseable {
-    private static final Path ARCHIVE = Path.of("src/test/resources/release-0.1.0/fixtures.zip");
+    private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/releases");
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;
     private static final int STORE_PORT = 7080;
@@ -61,8 +61,9 @@ final class FrozenCluster implements AutoCloseable {
         startProcess("store", "--data-directory=store", "--host=" + host, "--port=" + STORE_PORT);
     }
 
-    static void extractFixtures(Path directory) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+    static void extractFixtures(String version, Path directory) throws IOException {
+        try (FileSystem archive =
+                        FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(version + ".zip"));
                 Stream<Path> entries = Files.walk(archive.getPath(""))) {
             for (Path entry : entries.skip(1).toList()) {
                 Files.copy(entry, directory.resolve(entry.toString()));
@@ -116,7 +117,7 @@ final class FrozenCluster implements AutoCloseable {
 
     /**
      * Pins the extracted input in the decision log. An ETag of {@code spotline store} contains the
-     * inode number, which no archive preserves. All other fields keep the values of 0.1.0.
+     * inode number, which no archive preserves. All other fields keep their values.
      */
     void replaceInputEtags() throws IOException {
         Path input = directory.resolve("store/spotline/input/rows.tsv");

@@ -25,26 +25,57 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Opens everything that release 0.1.0 stores, and finishes its stopped jobs with its output bytes.
+ * Opens everything that each release stores, and finishes its stopped jobs with its output bytes.
  * If a change fails this test, the change is wrong: never regenerate the fixtures with a later
- * build. {@code src/test/resources/release-0.1.0/GenerateFixtures.java} describes them.
+ * build. {@code src/test/resources/releases/GenerateFixtures.java} describes them.
  */
+@ParameterizedClass
+@EnumSource(FrozenReleaseIT.Release.class)
 class FrozenReleaseIT {
-    /** Each job stopped when this stage had its digests, and all earlier ones had a checkpoint. */
-    private static final Map<String, Integer> STOPPED_STAGE_INDEXES =
-            Map.of("stopped-early", 2, "stopped-late", 10);
+    enum Release {
+        V0_1_0("0.1.0", 6, Map.of("stopped-early", 2, "stopped-late", 10)),
+        V0_2_0(
+                "0.2.0",
+                2,
+                Map.of(
+                        "stopped-early",
+                        2,
+                        "stopped-table",
+                        21,
+                        "stopped-lookup",
+                        25,
+                        "stopped-late",
+                        32));
 
+        final String version;
+        final int partCount;
+
+        /** Each job stopped when this stage had its digests, and all earlier ones a checkpoint. */
+        @SuppressWarnings("ImmutableEnumChecker")
+        final Map<String, Integer> stoppedStageIndexes;
+
+        Release(String version, int partCount, Map<String, Integer> stoppedStageIndexes) {
+            this.version = version;
+            this.partCount = partCount;
+            this.stoppedStageIndexes = stoppedStageIndexes;
+        }
+    }
+
+    @Parameter private Release release;
     private Path directory;
     private Map<String, String> expectedParts;
 
     @BeforeEach
     void extractFixtures(@TempDir Path temporaryDirectory) throws IOException {
         directory = temporaryDirectory;
-        FrozenCluster.extractFixtures(directory);
+        FrozenCluster.extractFixtures(release.version, directory);
         expectedParts = TestFiles.readParts(directory.resolve("output"));
-        assertThat(expectedParts).hasSize(6);
+        assertThat(expectedParts).hasSize(release.partCount);
     }
 
     @Test
@@ -54,7 +85,7 @@ class FrozenReleaseIT {
             cluster.startWorkers();
 
             checkEndedJobs(cluster);
-            for (var stopped : STOPPED_STAGE_INDEXES.entrySet()) {
+            for (var stopped : release.stoppedStageIndexes.entrySet()) {
                 JobReport report = awaitFrozenOutput(cluster, stopped.getKey());
                 List<StageReport> stages = report.getStagesList();
                 assertThat(report.getRestoredPartitionCount()).isPositive();
@@ -78,10 +109,12 @@ class FrozenReleaseIT {
             cluster.startWorkers();
 
             checkEndedJobs(cluster);
-            for (var stopped : STOPPED_STAGE_INDEXES.entrySet()) {
+            for (var stopped : release.stoppedStageIndexes.entrySet()) {
                 awaitFrozenOutput(cluster, stopped.getKey())
                         .getStagesList()
                         .subList(0, stopped.getValue() + 1)
+                        .stream()
+                        .filter(stage -> !stage.getUnused())
                         .forEach(FrozenReleaseIT::checkRebuilt);
             }
         }

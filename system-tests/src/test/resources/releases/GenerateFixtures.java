@@ -22,24 +22,51 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 
 /**
- * Writes fixtures.zip with the processes of release 0.1.0 (commit b666102). Run it in this
- * directory, where INSTALLATION is the unpacked archive of that release:
+ * Writes VERSION.zip with the processes of a release. Run it in this directory, where INSTALLATION
+ * is the unpacked archive of that release:
  *
  * <pre>java -cp 'INSTALLATION/lib/*' GenerateFixtures.java INSTALLATION</pre>
  *
  * The archive holds coordinator/ and store/ (the disks of a killed cluster with a completed, a
- * cancelled and two stopped runs of FrozenJob), output/ (the job's output in a directory),
+ * cancelled and several stopped runs of one job), output/ (the job's output in a directory),
  * history.json and cluster.json. Stored URIs name only the bucket, and the coordinator has a host
  * name that a hosts file maps to any loopback address, so nothing depends on the location.
  */
 public final class GenerateFixtures {
+    private record StoppedJob(String name, int stageIndex) {}
+
+    /**
+     * @param jobClasses the job's class, and those that it uses
+     * @param compressions the option of each worker
+     * @param encodings the block encodings that the checkpoints must contain
+     * @param stoppedJobs by descending stage index, because a held upload stops every later job
+     */
+    private record Release(
+            List<String> jobClasses,
+            List<String> compressions,
+            Set<Integer> encodings,
+            List<StoppedJob> stoppedJobs) {}
+
+    private static final Map<String, Release> RELEASES_BY_VERSION = Map.of(
+            // Commit b666102. The jobs stop at the second pipe, and at the join's right side.
+            "0.1.0", new Release(
+                    List.of("FrozenJob"),
+                    List.of("none", "lz4", "zstd"),
+                    Set.of(0, 1, 2),
+                    List.of(new StoppedJob("stopped-late", 10), new StoppedJob("stopped-early", 2))),
+            // Commit 9a20082. The jobs stop at the second divided stage, at the responses of the
+            // second lookup, at the shuffle of its table, and at the join's right side.
+            "0.2.0", new Release(
+                    List.of("FrozenLookupJob", "FrozenJob"),
+                    List.of("adaptive", "adaptive", "adaptive"),
+                    Set.of(0, 2, 3),
+                    List.of(new StoppedJob("stopped-late", 32), new StoppedJob("stopped-lookup", 25),
+                            new StoppedJob("stopped-table", 21), new StoppedJob("stopped-early", 2))));
+
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;
     private static final int STORE_PORT = 7080;
-    private static final int COMPRESSION_OFFSET = 14;
-    // The stage that shuffles the join's right side, and the second stage with a pipe.
-    private static final int EARLY_STAGE_INDEX = 2;
-    private static final int LATE_STAGE_INDEX = 10;
+    private static final int ENCODING_OFFSET = 14;
     private static final S3Config.AccessKey ACCESS_KEY =
             new S3Config.AccessKey("dummyaccess", "dummysecret123");
 
@@ -47,6 +74,8 @@ public final class GenerateFixtures {
     private final URI storeEndpoint = URI.create("http://" + host + ":" + STORE_PORT);
     private final List<Process> processes = new ArrayList<>();
     private Path installation;
+    private Release release;
+    private String submitCommand;
     private Path work;
     private Path fixtures;
 
@@ -55,9 +84,12 @@ public final class GenerateFixtures {
         work = Files.createTempDirectory("fixtures");
         fixtures = Files.createDirectory(work.resolve("fixtures"));
         Files.writeString(work.resolve("hosts"), host + " " + HOST_NAME + "\n127.0.0.1 localhost\n");
-        if (!runCommand("--version").equals("spotline 0.1.0")) {
-            throw new IllegalArgumentException(installation + " is not release 0.1.0");
+        String version = runCommand("--version").replace("spotline ", "");
+        release = RELEASES_BY_VERSION.get(version);
+        if (release == null) {
+            throw new IllegalArgumentException("RELEASES_BY_VERSION lacks version=" + version);
         }
+        submitCommand = "submit job.jar " + release.jobClasses().getFirst();
         createJobFiles();
         try {
             createClusterDisks();
@@ -66,18 +98,23 @@ public final class GenerateFixtures {
                 process.destroyForcibly().waitFor();
             }
         }
-        checkCompressions();
+        LocalFiles.deleteTree(fixtures.resolve("store/.temporary"));
+        checkEncodings();
         createLocalClusterFiles();
         runCommand("simulate --trace=crash --workers=20 --data-scale=0.01"
                 + " --save-history=fixtures/history.json");
-        Files.deleteIfExists(Path.of("fixtures.zip"));
-        runTool("jar", "--create", "--no-manifest", "--file=fixtures.zip", "-C", fixtures + "", ".");
+        String archive = version + ".zip";
+        Files.deleteIfExists(Path.of(archive));
+        runTool("jar", "--create", "--no-manifest", "--file=" + archive, "-C", fixtures + "", ".");
         LocalFiles.deleteTree(work);
     }
 
     private void createJobFiles() throws Exception {
         String classes = work.resolve("classes").toString();
-        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, "FrozenJob.java");
+        runTool("javac", Stream.concat(
+                        Stream.of("-cp", System.getProperty("java.class.path"), "-d", classes),
+                        release.jobClasses().stream().map(name -> name + ".java"))
+                .toArray(String[]::new));
         runTool("jar", "--create", "--file=" + work.resolve("job.jar"), "-C", classes, ".");
         // Most rows have key 7, so the join divides that key's range among several tasks.
         StringBuilder input = new StringBuilder();
@@ -96,29 +133,29 @@ public final class GenerateFixtures {
                 .formatted(host, STORE_PORT));
         startProcess("coordinator --data-directory=fixtures/coordinator"
                 + " --store=s3://spotline/cluster --address=" + address + connection);
-        for (String codec : List.of("none", "lz4", "zstd")) {
-            startProcess("worker --cores=1 --memory=512m --compression=%s --data-directory=%s%s"
-                    .formatted(codec, codec, connection));
+        for (String compression : release.compressions()) {
+            startProcess("worker --cores=1 --memory=512m --compression=%s --data-directory=disk-%d%s"
+                    .formatted(compression, processes.size(), connection));
         }
         try (ApiClient client = new ApiClient(
                         List.of(new CoordinatorAddress(host, COORDINATOR_PORT)),
                         Credentials.loadBundle(work.resolve("credentials")),
                         Duration.ofMinutes(2));
                 FaultClient faults = new FaultClient(storeEndpoint, ACCESS_KEY)) {
-            waitUntil(() -> client.getClusterStatus().getWorkersCount() == 3);
+            waitUntil(() -> client.getClusterStatus().getWorkersCount() == release.compressions().size());
             runCommand("put rows.tsv s3://spotline/input" + connection);
-            String submit = "submit job.jar FrozenJob --input=s3://spotline/input/rows.tsv"
+            String submit = submitCommand + " --input=s3://spotline/input/rows.tsv"
                     + connection + " --name=%1$s --idempotency-key=%1$s --output=s3://spotline/%1$s";
             runCommand(submit.formatted("completed") + " --wait");
 
             // Under checkpoint-all, a job stops at the stage whose uploads the store holds.
             submit += " --policy=checkpoint-all";
-            holdCheckpoint(faults, LATE_STAGE_INDEX);
-            String lateJobId = runCommand(submit.formatted("stopped-late"));
-            waitUntil(() -> isStoppedAt(client.getJob(lateJobId), LATE_STAGE_INDEX));
-            holdCheckpoint(faults, EARLY_STAGE_INDEX);
-            String earlyJobId = runCommand(submit.formatted("stopped-early"));
-            waitUntil(() -> isStoppedAt(client.getJob(earlyJobId), EARLY_STAGE_INDEX));
+            for (StoppedJob job : release.stoppedJobs()) {
+                holdCheckpoint(faults, job.stageIndex());
+                String jobId = runCommand(submit.formatted(job.name()));
+                waitUntil(() -> isStoppedAt(client.getJob(jobId), job.stageIndex()));
+                printStages(client.getJob(jobId));
+            }
 
             // Each reply commits a Raft entry, and a snapshot follows 4,096 entries.
             while (listFiles(fixtures.resolve("coordinator")).stream()
@@ -131,8 +168,6 @@ public final class GenerateFixtures {
             client.cancelJob(runCommand(submit.formatted("cancelled")));
             client.setPrice(0, 0.25);
             client.setStatistics(client.getStatistics());
-            printStages(client.getJob(earlyJobId));
-            printStages(client.getJob(lateJobId));
         }
     }
 
@@ -143,11 +178,17 @@ public final class GenerateFixtures {
     }
 
     private boolean isStoppedAt(JobReport report, int stageIndex) {
-        return report.getSavedCheckpointCount() == stageIndex
-                && report.getStages(stageIndex).getCheckpointState().equals("pending");
+        // An unused stage has neither tasks nor inputs.
+        StageReport heldStage = report.getStages(stageIndex);
+        return heldStage.getCheckpointState().equals("pending")
+                && heldStage.getFinishedTaskCount() == heldStage.getTaskCount()
+                && report.getStagesList().subList(0, stageIndex).stream()
+                        .filter(stage -> stage.getTaskCount() + stage.getInputsCount() > 0)
+                        .allMatch(stage -> stage.getCheckpointState().matches("saved|released"));
     }
 
     private void printStages(JobReport report) {
+        System.out.print(report.toBuilder().clearStages().clearDecisions().clearTimeline());
         for (StageReport stage : report.getStagesList()) {
             System.out.printf("stage %d: %d of %d tasks, checkpoint %s, %s%n", stage.getStageIndex(),
                     stage.getFinishedTaskCount(), stage.getTaskCount(), stage.getCheckpointState(),
@@ -155,13 +196,13 @@ public final class GenerateFixtures {
         }
     }
 
-    private void checkCompressions() throws Exception {
-        Set<Byte> codes = new TreeSet<>();
+    private void checkEncodings() throws Exception {
+        Set<Integer> codes = new TreeSet<>();
         for (Path file : listFiles(fixtures.resolve("store/spotline/cluster/checkpoints"))) {
-            codes.add(Files.readAllBytes(file)[COMPRESSION_OFFSET]);
+            codes.add((int) Files.readAllBytes(file)[ENCODING_OFFSET]);
         }
-        if (codes.size() != 3) {
-            throw new IllegalStateException("the checkpoints have only the codecs " + codes);
+        if (!codes.containsAll(release.encodings())) {
+            throw new IllegalStateException("the checkpoints have only the encodings " + codes);
         }
     }
 
@@ -169,7 +210,7 @@ public final class GenerateFixtures {
         runCommand("cluster up --cluster=local --workers=1 --worker-memory=512m"
                 + " --worker-option=--disk-budget=1g");
         try {
-            runCommand("submit job.jar FrozenJob --input=rows.tsv --output=fixtures/output --wait"
+            runCommand(submitCommand + " --input=rows.tsv --output=fixtures/output --wait"
                     + " --cluster=local");
         } finally {
             runCommand("cluster down --cluster=local");

@@ -21,6 +21,10 @@ public final class FrozenJob implements Job {
 
     @Override
     public void define(Pipeline pipeline) {
+        writeTotals(computeTotals(pipeline));
+    }
+
+    static Dataset<Total> computeTotals(Pipeline pipeline) {
         Dataset<Row> measurements =
                 pipeline.readText(pipeline.getArgument("input"))
                         .map(Row.class, FrozenJob::parseRow)
@@ -34,9 +38,11 @@ public final class FrozenJob implements Job {
                                 weights.keyByLong(Row::key),
                                 Row.class,
                                 (left, right) -> createRow(left.key(), left.value() * right.value()));
-        Dataset<Total> totals =
-                mixRows(mixRows(joined).union(weights).repartition())
-                        .map(Total.class, row -> new Total(row.key(), row.value()));
+        return mixRows(mixRows(joined).union(weights).repartition())
+                .map(Total.class, row -> new Total(row.key(), row.value()));
+    }
+
+    static void writeTotals(Dataset<Total> totals) {
         totals.writeTsv("totals");
         totals.keyByLong(total -> total.key() % 7)
                 .aggregateByKey(Double.class, Total::value, Double::sum, Total.class, Total::new)
@@ -91,7 +97,7 @@ public final class FrozenJob implements Job {
         }
     }
 
-    private static Row createRow(long key, double value) {
+    static Row createRow(long key, double value) {
         return new Row(key, value, PADDING);
     }
 
