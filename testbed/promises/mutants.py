@@ -14,7 +14,7 @@ SEEDS = (1, 2, 3, 4)
 
 
 class Mutant(NamedTuple):
-    """Replaces the first `original` text in one source file."""
+    """Replaces the text `original` in one source file."""
 
     class_name: str
     original: str
@@ -32,8 +32,8 @@ MUTANTS = {
     ),
     "output_visibility": Mutant(
         "JobFinisher",
-        "publisher.publishOutput(commit);",
-        "if (Math.random() < 0.5) publisher.publishOutput(commit);",
+        "publisher.publishOutput(",
+        "if (Math.random() < 0.5) publisher.publishOutput(",
         "coordinator_pause",
     ),
     "commit_protocol": Mutant(
@@ -153,18 +153,31 @@ MUTANTS = {
 }
 
 
+def find_source(mutant: Mutant, repository: Path) -> Path:
+    """Return the file that `mutant` changes. Raise ValueError unless it has exactly one match."""
+    sources = [
+        source
+        for source in repository.glob(f"*/src/main/java/**/{mutant.class_name}.java")
+        for _ in range(source.read_text().count(mutant.original))
+    ]
+    if len(sources) != 1:
+        raise ValueError(
+            f"original={mutant.original!r} occurs {len(sources)} times in class_name={mutant.class_name}, "
+            + "expected once; update MUTANTS in testbed/promises/mutants.py"
+        )
+    return sources[0]
+
+
 def build_mutant(
     mutant: Mutant, repository: Path, installation: Path, directory: Path
 ) -> Path:
     """Return a copy of `installation` in which one class is replaced."""
-    (source,) = repository.glob(f"*/src/main/java/**/{mutant.class_name}.java")
+    source = find_source(mutant, repository)
     text = source.read_text()
-    if mutant.original not in text:
-        raise RuntimeError(f"{source} no longer contains original={mutant.original!r}")
     copy = directory / "installation"
     shutil.copytree(installation, copy, ignore=shutil.ignore_patterns("cache"))
     mutated_source = directory / source.name
-    mutated_source.write_text(text.replace(mutant.original, mutant.replacement, 1))
+    mutated_source.write_text(text.replace(mutant.original, mutant.replacement))
     (jar,) = copy.glob(f"lib/*spotline-{source.relative_to(repository).parts[0]}*.jar")
     tools = Path(os.environ["JAVA_HOME"]) / "bin"
     classes = directory / "classes"

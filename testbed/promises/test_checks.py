@@ -2,6 +2,7 @@
 
 import unittest
 from dataclasses import replace
+from pathlib import Path
 
 from promises import reference
 from promises.checks import CHECKS, find_violations
@@ -22,7 +23,7 @@ from promises.history import (
     Submission,
     TaskEvent,
 )
-from promises.mutants import MUTANTS
+from promises.mutants import MUTANTS, find_source
 
 JOB_ID = "00000000000000aa"
 OUTPUT_URI = "s3://output/job"
@@ -113,6 +114,12 @@ class CheckTest(unittest.TestCase):
 
     def test_every_check_has_a_mutant(self) -> None:
         self.assertEqual(set(CHECKS), set(MUTANTS))
+
+    def test_every_mutant_matches_its_source(self) -> None:
+        for check_name, mutant in MUTANTS.items():
+            with self.subTest(check_name):
+                source = find_source(mutant, Path(__file__).resolve().parents[2])
+                self.assertIn(mutant.original, source.read_text())
 
     def test_rejects_other_bytes(self) -> None:
         self.output.files["final/part-00000.txt"] = "other"
