@@ -14,6 +14,8 @@ MODULUS = 1_000_003
 SAMPLE_FRACTION = 0.3
 REPETITION_COUNT = 20
 WIDE_PARTITION_COUNT = 7000
+# See TaskLog.getRowDelayMicros.
+ROW_DELAY_MICROS_PER_MILLI = 25
 
 SLOW_JOB_KINDS = tuple(
     f"slow_{origin}_{consumer}"
@@ -23,6 +25,12 @@ SLOW_JOB_KINDS = tuple(
 
 # The lines of each output of a job, in the order of its part files.
 Outputs = dict[str, list[str]]
+
+
+def compute_row_delay_seconds(kind: str, delay_millis: int) -> float:
+    """Return a lower bound of the time for which a completed job has delayed its rows."""
+    row_count = ROW_COUNT if kind in SLOW_JOB_KINDS else 0
+    return row_count * delay_millis * ROW_DELAY_MICROS_PER_MILLI / 1e6
 
 
 class Row(NamedTuple):

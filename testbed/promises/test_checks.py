@@ -1,6 +1,7 @@
 """Each check accepts a valid history, and rejects that history after one alteration."""
 
 import unittest
+from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
@@ -71,7 +72,7 @@ class CheckTest(unittest.TestCase):
                 0,
                 2,
                 {"chain": FILES},
-                dict.fromkeys(["chain", "nondeterministic"], stages),
+                defaultdict(lambda: stages),
             ),
             ProcessEvent("worker0-1", "start", 0),
             TaskEvent("job", "probe-read", 0, "start", 11, "worker0-1"),
@@ -368,6 +369,7 @@ class CheckTest(unittest.TestCase):
         self.final_report |= {"state": "cancelled", "compute_seconds": 0}
         for decision in self.decisions[1:]:
             decision.leader_epoch = 2
+        self.stage_record = self.decisions[1].records.pop()
         leader_stop = ProcessEvent("coordinator0-2", "stop", 12)
         worker_stop = ProcessEvent("worker0-1", "stop", 12.2)
         self.events += [leader_stop, worker_stop]
@@ -383,6 +385,15 @@ class CheckTest(unittest.TestCase):
         self.lose_compute_time()
         self.final_report["state"] = "completed"
         self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
+    def test_rejects_lost_compute_time_of_completed_stage(self) -> None:
+        self.lose_compute_time()
+        self.decisions[1].records.append(self.stage_record)
+        self.assert_violation("accounting", "compute_seconds=0, expected 0.10")
+
+    def test_rejects_compute_time_without_the_divided_ranges(self) -> None:
+        self.submission.kind = "slow_source_sums"
+        self.assert_violation("accounting", "compute_seconds=1, expected 22.60")
 
     def test_rejects_lost_compute_time_if_worker_outlives_takeover(self) -> None:
         _, worker_stop = self.lose_compute_time()

@@ -8,6 +8,7 @@ from itertools import pairwise
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline
 from promises.history import TaskEvent
+from promises.reference import compute_row_delay_seconds
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
@@ -152,7 +153,12 @@ def is_compute_time_lost(
     timeline: Timeline, job: Job, event: TaskEvent, outages: list[tuple[float, float]]
 ) -> bool:
     """Whether the leader died before replicating `event`, and its worker before the next leader."""
-    return job.get_final_state() != "completed" and any(
+    # The record of a completed stage has the compute time of each of its tasks.
+    if job.get_final_state() == "completed" or job.find_record(
+        "stage_completed", job.find_stage(event.operator)
+    ):
+        return False
+    return any(
         start - ACCOUNTING_INTERVAL_SECONDS < event.time
         and timeline.end_times.get(event.process, math.inf) < end
         and start < job.get_earliest_time("ended")
@@ -201,6 +207,10 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
         ):
             yield f"{job}: wall_seconds={wall_seconds}, expected {min_wall_seconds:.2f} to {max_wall_seconds:.2f}"
         min_compute_seconds = len(accounted_tasks) * job.submission.delay_millis / 1000
+        if state == "completed":
+            min_compute_seconds += compute_row_delay_seconds(
+                job.submission.kind, job.submission.delay_millis
+            )
         # A lost attempt is charged until its loss is detected, beside its replacement.
         max_compute_seconds = 2 * timeline.settings.slot_count * max_wall_seconds
         compute_seconds = job.final_report.get("compute_seconds", 0)
