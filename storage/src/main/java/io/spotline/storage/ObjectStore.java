@@ -117,8 +117,8 @@ public interface ObjectStore extends AutoCloseable {
     /**
      * Creates the object unless it exists. Idempotent, also after a lost reply.
      *
-     * @return true if the object now holds {@code content}, whichever call wrote it; false if it
-     *     holds other bytes
+     * @return true if the object now holds {@code content}, whichever call wrote it; false if the
+     *     store has refused the write because it holds other bytes
      */
     boolean putIfAbsent(String uri, byte[] content) throws IOException;
 

@@ -80,6 +80,9 @@ final class S3Clients {
                 S3Client.builder()
                         .httpClientBuilder(
                                 Apache5HttpClient.builder()
+                                        .proxyConfiguration(
+                                                ProxyVariables.createConfiguration(
+                                                        endpoint, System.getenv()))
                                         .maxConnections(MAX_CONNECTION_COUNT)
                                         .connectionTimeout(config.stallTimeout())
                                         .socketTimeout(Duration.ZERO))

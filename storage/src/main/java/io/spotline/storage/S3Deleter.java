@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -19,6 +21,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Deletes S3 objects. In a versioned bucket a deletion only adds a marker, so the versions are then
@@ -111,9 +114,11 @@ final class S3Deleter {
                     prefix, versions.build().filter(version -> keyFilter.test(version.key())));
             deleteIdentifiers(
                     prefix, markers.build().filter(marker -> keyFilter.test(marker.key())));
-        } catch (StoreAccessDeniedException e) {
+        } catch (StoreUnavailableException e) {
+            throw e;
+        } catch (StorageException e) {
             LOGGER.warn(
-                    "Deleted objects keep their versions; allow s3:ListBucketVersions and s3:DeleteObjectVersion: {}",
+                    "Deleted objects keep their versions; allow s3:ListBucketVersions and s3:DeleteObjectVersion, or under Object Lock let a lifecycle rule expire them: {}",
                     e.getMessage());
         }
     }
@@ -151,15 +156,25 @@ final class S3Deleter {
                                 request.bucket(bucket).delete(delete -> delete.objects(objects)));
         // S3 reports the failure of single keys in a response with status 200.
         if (!response.errors().isEmpty()) {
-            S3Error error = response.errors().getFirst();
-            String uri = "s3://" + bucket + "/" + error.key();
-            IOException failure = new IOException("cannot delete " + uri + ": " + error.code());
-            throw "AccessDenied".equals(error.code())
-                    ? new StoreAccessDeniedException(uri, failure)
-                    : failure;
+            throw convertError(response.errors().getFirst());
         }
         return response.deleted().stream()
                 .map(DeletedObject::deleteMarker)
                 .anyMatch(Boolean.TRUE::equals);
+    }
+
+    /** Lets {@link S3Requests} decide from the code of {@code error} whether to retry. */
+    private static AwsServiceException convertError(S3Error error) {
+        String message =
+                "cannot delete key=%s: %s (%s)"
+                        .formatted(error.key(), error.code(), error.message());
+        return S3Exception.builder()
+                .statusCode("AccessDenied".equals(error.code()) ? 403 : 400)
+                .awsErrorDetails(
+                        AwsErrorDetails.builder()
+                                .errorCode(error.code())
+                                .errorMessage(message)
+                                .build())
+                .build();
     }
 }

@@ -131,13 +131,17 @@ final class S3ObjectStore implements ObjectStore {
                                 uri, uploader.sendPut(uri, body, "*", progress).versionId());
                         return true;
                     } catch (SdkException | UncheckedIOException e) {
-                        if (e instanceof S3Exception refusal
-                                && refusal.statusCode() != 409
-                                && refusal.statusCode() != 412) {
+                        int status = e instanceof S3Exception refusal ? refusal.statusCode() : 0;
+                        if (status != 0 && status != 409 && status != 412) {
                             throw e;
                         }
                         // The existing object may come from an attempt whose reply was lost.
-                        return compareContent(uri, content, e);
+                        boolean hasContent = compareContent(uri, content, e);
+                        // Only status 412 shows that the store has evaluated the condition.
+                        if (!hasContent && status != 412) {
+                            throw new IOException("the conditional PUT failed: " + e, e);
+                        }
+                        return hasContent;
                     }
                 });
     }

@@ -37,11 +37,13 @@ final class S3Requests {
     private static final Set<String> TRANSIENT_ERROR_CODES =
             Set.of(
                     "RequestTimeout",
+                    "RequestTimeoutException",
+                    "LimitExceededException",
+                    "KMS.ThrottlingException",
                     "IncompleteBody",
                     "BadDigest",
                     "InternalError",
                     "ServiceUnavailable",
-                    "SlowDown",
                     "OperationAborted",
                     "ConditionalRequestConflict");
 
@@ -231,7 +233,7 @@ final class S3Requests {
     private static boolean isTransient(AwsServiceException e) {
         int status = e.statusCode();
         return status == 408
-                || status == 429
+                || e.isThrottlingException()
                 || (status >= 500 && status != 501)
                 || e.isClockSkewException()
                 || TRANSIENT_ERROR_CODES.contains(getErrorCode(e));

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +35,7 @@ class S3AccessTest {
     private final List<String> acceptedAuthorizations = new CopyOnWriteArrayList<>();
     private final AtomicInteger expiredTokenReplyCount = new AtomicInteger();
     private final AtomicInteger credentialsErrorCount = new AtomicInteger();
+    private final AtomicInteger proxiedRequestCount = new AtomicInteger();
     private volatile String bucketRegion = "us-east-1";
     @TempDir private Path directory;
     private HttpServer mock;
@@ -153,6 +155,25 @@ class S3AccessTest {
                 .contains("StoreAccessDeniedException", "cannot obtain AWS credentials");
     }
 
+    @Test
+    void usesProxyUnlessNoProxyListsDomainOfEndpoint() throws Exception {
+        // The mock is also the proxy, which a client asks for an absolute URI.
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1 s3.store.test\n");
+        Map<String, String> variables = new HashMap<>();
+        variables.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hostsFile);
+        variables.put("AWS_ACCESS_KEY_ID", "test");
+        variables.put("AWS_SECRET_ACCESS_KEY", "test");
+        variables.put("http_proxy", endpoint);
+        endpoint = endpoint.replace("127.0.0.1", "s3.store.test");
+
+        assertThat(runClient(variables)).contains("success");
+        assertThat(proxiedRequestCount).hasValue(1);
+
+        variables.put("no_proxy", "localhost, .store.test");
+        assertThat(runClient(variables)).contains("success");
+        assertThat(proxiedRequestCount).hasValue(1);
+    }
+
     private ObjectStore createStore() {
         return ObjectStores.createStore(
                 S3Config.createDefault()
@@ -189,6 +210,9 @@ class S3AccessTest {
 
     private void answerS3Request(HttpExchange exchange) throws IOException {
         String authorization = exchange.getRequestHeaders().getFirst("Authorization");
+        if (exchange.getRequestURI().isAbsolute()) {
+            proxiedRequestCount.incrementAndGet();
+        }
         exchange.getResponseHeaders().set("x-amz-bucket-region", bucketRegion);
         if (!authorization.contains("/" + bucketRegion + "/")) {
             sendReply(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
