@@ -8,11 +8,18 @@ import java.util.List;
 
 /** What the worker provides to an attempt that may cover only a range of its task. */
 public interface RangeEnvironment {
+    /**
+     * The blocks of the pieces that follow a head's range, in order.
+     *
+     * @param firstInputDigest the digest of the items before the first piece, as its attempt saw
+     *     them
+     */
+    record Pieces(List<MemorySegment> segments, long firstInputDigest) {}
+
     PositionGate getGate();
 
     /** Takes the finished piece {@code info} from the output path, which is then written again. */
     void storePiece(PartitionInfo info) throws IOException;
 
-    /** Waits for the blocks of the pieces that follow the attempt's range, in order. */
-    List<MemorySegment> awaitPieces() throws IOException;
+    Pieces awaitPieces() throws IOException;
 }

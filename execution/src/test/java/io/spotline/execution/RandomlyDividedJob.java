@@ -5,6 +5,9 @@ import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PartitionInfo;
@@ -34,6 +37,8 @@ public final class RandomlyDividedJob implements LoadedJob {
     private final LoadedJob job;
     private final long seed;
     private final AtomicInteger pieceCount = new AtomicInteger();
+
+    private record StoredPiece(MemorySegment blocks, InputDigests digests) {}
 
     public RandomlyDividedJob(LoadedJob job, long seed) {
         this.job = job;
@@ -86,7 +91,7 @@ public final class RandomlyDividedJob implements LoadedJob {
             }
             job.extractInputs(task, environment, ranges, extractFiles);
         }
-        List<MemorySegment> pieces = new ArrayList<>();
+        List<StoredPiece> pieces = new ArrayList<>();
         for (int index = 0; index < ranges.size(); index++) {
             Attempt attempt =
                     new Attempt(environment, createFile(environment), ranges.get(index), pieces);
@@ -100,6 +105,15 @@ public final class RandomlyDividedJob implements LoadedJob {
             attempt.boundaryCount = random.nextInt(4);
             attempt.requestBoundary();
             attempt.storePiece(job.runTask(spec.build(), attempt));
+        }
+        for (int index = 1; index < pieces.size(); index++) {
+            if (pieces.get(index - 1).digests.getBeforeEnd()
+                    != pieces.get(index).digests.getBeforeFirst()) {
+                throw new TaskFailedException(
+                        FailureKind.FAILURE_KIND_INPUT_MISMATCH,
+                        Failure.getDefaultInstance(),
+                        null);
+            }
         }
         Attempt head =
                 new Attempt(environment, environment.getOutputFile(), Positions.WHOLE_TASK, pieces);
@@ -122,7 +136,7 @@ public final class RandomlyDividedJob implements LoadedJob {
         final TaskEnvironment environment;
         final Path outputFile;
         final PositionGate gate;
-        final List<MemorySegment> pieces;
+        final List<StoredPiece> pieces;
         final Map<Integer, MemorySegment> extracts = new HashMap<>();
         int boundaryCount;
 
@@ -130,7 +144,7 @@ public final class RandomlyDividedJob implements LoadedJob {
                 TaskEnvironment environment,
                 Path outputFile,
                 PositionRange range,
-                List<MemorySegment> pieces) {
+                List<StoredPiece> pieces) {
             this.environment = environment;
             this.outputFile = outputFile;
             this.pieces = pieces;
@@ -145,7 +159,7 @@ public final class RandomlyDividedJob implements LoadedJob {
 
         @Override
         public void storePiece(PartitionInfo info) throws IOException {
-            pieces.add(readBlocks(outputFile));
+            pieces.add(new StoredPiece(readBlocks(outputFile), info.getInputDigests()));
             pieceCount.addAndGet(info.getRecordCount() > 0 ? 1 : 0);
             requestBoundary();
         }
@@ -156,8 +170,10 @@ public final class RandomlyDividedJob implements LoadedJob {
         }
 
         @Override
-        public List<MemorySegment> awaitPieces() {
-            return pieces;
+        public Pieces awaitPieces() {
+            return new Pieces(
+                    pieces.stream().map(StoredPiece::blocks).toList(),
+                    pieces.getFirst().digests.getBeforeFirst());
         }
 
         @Override

@@ -34,7 +34,8 @@ class PieceTest extends TestCluster {
         AttemptPieces.Builder message =
                 AttemptPieces.newBuilder()
                         .setAttemptId(head.getAttemptId())
-                        .setFirstPosition(pieces[0].getPieceRange().getFirst());
+                        .setFirstPosition(pieces[0].getPieceRange().getFirst())
+                        .setFirstInputDigest(pieces[0].getInputDigests().getBeforeFirst());
         message.getPiecesBuilder().setStage(SOURCE_STAGE).addPeers(node.getPeer());
         for (PartitionInfo piece : pieces) {
             message.getPiecesBuilder()

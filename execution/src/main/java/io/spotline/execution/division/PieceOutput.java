@@ -91,6 +91,7 @@ public final class PieceOutput<T> extends Operator<T> {
         PartitionInfo info =
                 file.finishFile(recordCount).toBuilder()
                         .setPieceRange(Positions.createRange(firstPosition, endPosition))
+                        .setInputDigests(environment.getGate().getInputDigester().finishRange())
                         .build();
         file.close();
         firstPosition = endPosition;

@@ -4,4 +4,9 @@ package io.spotline.execution.operator;
 @FunctionalInterface
 public interface StageReader<T> {
     void readRecords(OperatorContext context, Operator<T> output);
+
+    /** Returns whether job code decides the order or the number of the records. */
+    default boolean isOrderedByJobCode() {
+        return false;
+    }
 }

@@ -7,7 +7,10 @@ import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.source.CsvFormat;
 import io.spotline.execution.source.SourceReader;
+import io.spotline.execution.source.TextFormat;
+import io.spotline.execution.source.TsvFormat;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.InputKind;
@@ -19,21 +22,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers that pass on records in stored order. */
 public final class StageReaders {
+    private record JobCodeReader<T>(StageReader<T> reader) implements StageReader<T> {
+        @Override
+        public void readRecords(OperatorContext context, Operator<T> output) {
+            reader.readRecords(context, output);
+        }
+
+        @Override
+        public boolean isOrderedByJobCode() {
+            return true;
+        }
+    }
+
     private StageReaders() {}
 
     public static <T> StageReader<T> createFileReader(InputFormat<T> format) {
-        return (context, output) -> readSplits(context.task(), format, _ -> output);
+        StageReader<T> reader =
+                (context, output) -> readSplits(context.task(), format, _ -> output);
+        return isBuiltIn(format) ? reader : new JobCodeReader<>(reader);
     }
 
     public static <T, R> StageReader<R> createFileReader(
             InputFormat<T> format, Function<String, FlatMapFunction<T, R>> createFunction) {
-        return (context, output) ->
-                readSplits(
-                        context.task(),
-                        format,
-                        fileName ->
-                                NarrowOperators.createFlatMap(createFunction.apply(fileName))
-                                        .createOperator(context, output));
+        return new JobCodeReader<>(
+                (context, output) ->
+                        readSplits(
+                                context.task(),
+                                format,
+                                fileName ->
+                                        NarrowOperators.createFlatMap(
+                                                        createFunction.apply(fileName))
+                                                .createOperator(context, output)));
+    }
+
+    private static boolean isBuiltIn(InputFormat<?> format) {
+        return format instanceof TextFormat
+                || format instanceof TsvFormat
+                || format instanceof CsvFormat;
     }
 
     public static StageReader<Long> createRangeReader(long count) {

@@ -58,7 +58,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
         PositionGate gate = context.gate();
         if (batchBytes == 0) {
             context.task().checkCancellation();
-            isBatchAdmitted = gate == null || gate.admitPosition(batchCount++);
+            isBatchAdmitted = gate == null || gate.admitOrdinal(batchCount++);
         }
         if (gate != null && gate.isPassed()) {
             return;
@@ -71,6 +71,9 @@ public final class PipeOperator<T, R> extends Operator<T> {
                                     formatRecord.apply(record), "formatRecord returned null"));
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
+        }
+        if (gate != null) {
+            gate.getInputDigester().addLine(line);
         }
         try {
             if (isBatchAdmitted) {

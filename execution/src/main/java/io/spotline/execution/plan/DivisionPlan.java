@@ -1,20 +1,29 @@
 package io.spotline.execution.plan;
 
+import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.protocol.message.DivisionKind;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the gate and the cut of a stage are; see {@link io.spotline.execution.division}.
  *
  * @param gateIndex the number of operators before the gate, which every attempt repeats
+ * @param digestedType the type of the records at a gate of {@link Gate#RECORDS} if job code decides
+ *     their order or number, and otherwise null
  * @param cutIndex the number of operators before the cut
  * @param cutType the type of the records at the cut
  * @param keyLayouts for a gate in a keyed reader, the layouts of the stage's shuffle inputs
  */
 record DivisionPlan(
-        Gate gate, int gateIndex, int cutIndex, Class<?> cutType, List<EntryLayout> keyLayouts) {
+        Gate gate,
+        int gateIndex,
+        @Nullable Class<?> digestedType,
+        int cutIndex,
+        Class<?> cutType,
+        List<EntryLayout> keyLayouts) {
     /** What has a position. */
     enum Gate {
         /** The keys of the reader. */
@@ -30,7 +39,10 @@ record DivisionPlan(
      * the job could run between a gate and a cut.
      */
     static @Nullable DivisionPlan planDivision(
-            Class<?> readerType, List<EntryLayout> keyLayouts, List<Node> operators) {
+            StageReader<?> reader,
+            Class<?> readerType,
+            List<EntryLayout> keyLayouts,
+            List<Node> operators) {
         List<Operation.State> states = operators.stream().map(DivisionPlan::getState).toList();
         Gate gate = Gate.BATCHES;
         int gateIndex = states.indexOf(Operation.State.PER_BATCH);
@@ -45,14 +57,26 @@ record DivisionPlan(
         while (cutIndex < states.size() && states.get(cutIndex) == Operation.State.NONE) {
             cutIndex++;
         }
-        Class<?> cutType = cutIndex == 0 ? readerType : operators.get(cutIndex - 1).recordType;
-        return new DivisionPlan(gate, gateIndex, cutIndex, cutType, keyLayouts);
+        IntFunction<Class<?>> getInputType =
+                index -> index == 0 ? readerType : operators.get(index - 1).recordType;
+        boolean isDigested =
+                gate == Gate.RECORDS
+                        && (reader.isOrderedByJobCode()
+                                || states.subList(0, gateIndex)
+                                        .contains(Operation.State.PER_PARTITION));
+        return new DivisionPlan(
+                gate,
+                gateIndex,
+                isDigested ? getInputType.apply(gateIndex) : null,
+                cutIndex,
+                getInputType.apply(cutIndex),
+                keyLayouts);
     }
 
     private static Operation.State getState(Node operator) {
         return operator.operation instanceof Operation.Narrow narrow
                 ? narrow.state()
-                : Operation.State.PER_PARTITION;
+                : Operation.State.ORDINAL;
     }
 
     DivisionKind getKind() {

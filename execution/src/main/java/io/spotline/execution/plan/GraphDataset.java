@@ -189,7 +189,7 @@ final class GraphDataset<T> implements Dataset<T> {
         }
         return addNarrow(
                 "sample",
-                Operation.State.PER_PARTITION,
+                Operation.State.ORDINAL,
                 type,
                 NarrowOperators.<T>createSample(fraction, seed),
                 fraction,

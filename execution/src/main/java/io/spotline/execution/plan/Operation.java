@@ -17,6 +17,8 @@ sealed interface Operation {
     /** What a narrow operator carries from one record to the next. */
     enum State {
         NONE,
+        /** Only the ordinal of the record, which decides whether there is one result or none. */
+        ORDINAL,
         PER_BATCH,
         PER_PARTITION
     }

@@ -173,9 +173,16 @@ record PlannedStage(
             }
         }
 
+        @SuppressWarnings("unchecked")
         void addOrdinalGate() {
-            if (gate != null) {
-                addLink(currentName, new OrdinalGate<>(task, gate, links.getFirst().operator));
+            if (gate != null && division != null) {
+                addLink(
+                        currentName,
+                        new OrdinalGate<>(
+                                task,
+                                gate,
+                                (Class<Object>) division.digestedType(),
+                                links.getFirst().operator));
             }
         }
 

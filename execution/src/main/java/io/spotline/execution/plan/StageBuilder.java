@@ -108,7 +108,8 @@ final class StageBuilder {
         if (!outputNode.name.equals(lastName)) {
             stage.addOperatorNames(outputNode.name);
         }
-        DivisionPlan division = DivisionPlan.planDivision(readerType, keyLayouts, operatorNodes);
+        DivisionPlan division =
+                DivisionPlan.planDivision(reader.code(), readerType, keyLayouts, operatorNodes);
         if (division != null) {
             stage.setDivision(division.getKind());
         }

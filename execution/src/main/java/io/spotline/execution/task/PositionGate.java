@@ -36,6 +36,7 @@ public final class PositionGate implements AdjustableRange {
     private long admittedPosition = -1;
     private boolean isPassed;
     private LongConsumer boundaryListener = _ -> {};
+    private final InputDigester inputDigester = new InputDigester();
 
     // Guarded by this.
     private long endPosition;
@@ -84,6 +85,21 @@ public final class PositionGate implements AdjustableRange {
         }
         boundaryListener.accept(nextPosition);
         return true;
+    }
+
+    /**
+     * Like {@link #admitPosition}, for consecutive positions from 0. Unless {@link #isPassed}, the
+     * caller then adds the item to {@link #getInputDigester}.
+     */
+    public boolean admitOrdinal(long ordinal) {
+        if (ordinal == firstPosition) {
+            inputDigester.startRange();
+        }
+        return admitPosition(ordinal);
+    }
+
+    public InputDigester getInputDigester() {
+        return inputDigester;
     }
 
     /** Returns whether no later item will be admitted. */

@@ -115,9 +115,17 @@ public final class TaskContext {
     /** Waits for the pieces that follow the attempt's range, and returns one reader for each. */
     public List<SegmentReader> openPieces(RangeEnvironment range) {
         try {
-            return range.awaitPieces().stream()
-                    .map(piece -> new SegmentReader(this, piece))
-                    .toList();
+            RangeEnvironment.Pieces pieces = range.awaitPieces();
+            if (pieces.firstInputDigest()
+                    != range.getGate().getInputDigester().finishRange().getBeforeEnd()) {
+                throw recordFailure(
+                        FailureKind.FAILURE_KIND_INPUT_MISMATCH,
+                        Failure.newBuilder()
+                                .setMessage(
+                                        "The head's input digest differs from that of the first piece"),
+                        null);
+            }
+            return pieces.segments().stream().map(piece -> new SegmentReader(this, piece)).toList();
         } catch (IOException exception) {
             checkCancellation();
             throw recordIoFailure(exception);

@@ -184,6 +184,8 @@ public final class Attempts {
                             AttemptPieces.newBuilder()
                                     .setAttemptId(head.id)
                                     .setFirstPosition(head.range.getEnd())
+                                    .setFirstInputDigest(
+                                            pieces.getFirst().inputDigests.getBeforeFirst())
                                     .setPieces(LocationPublisher.describePieces(pieces))
                                     .setComputeMicros(
                                             pieces.stream()

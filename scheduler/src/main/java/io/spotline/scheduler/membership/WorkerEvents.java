@@ -209,6 +209,8 @@ public final class WorkerEvents {
             outbox.logMessage(
                     job.id, attempt.task + " runs undivided: " + result.getFailure().getMessage());
             divisions.forbidDivision(attempt.task);
+        } else if (result.getKind() == FailureKind.FAILURE_KIND_INPUT_MISMATCH) {
+            divisions.handleInputMismatch(attempt.task);
         } else {
             failures.recordFailure(attempt, result.getKind(), result.getFailure());
         }

@@ -13,6 +13,7 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageResults;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
@@ -116,7 +117,12 @@ public final class Divisions {
                         && !task.isIndivisible
                         && !task.partition.isAvailable()
                         && !task.partition.isRestorable();
-        storePiece(isUseful ? divideTask(task) : null, info, worker);
+        if (isUseful
+                && !divideTask(task)
+                        .recordInputDigests(info.getPieceRange(), info.getInputDigests())) {
+            handleInputMismatch(task);
+        }
+        storePiece(isUseful ? task.division : null, info, worker);
     }
 
     private @Nullable Piece storePiece(
@@ -139,6 +145,24 @@ public final class Divisions {
     /** Call when {@code head} has succeeded. Its result includes the time of its pieces. */
     public void consumePieces(Attempt head) {
         head.sentPieces.forEach(piece -> discardPiece(piece, false));
+    }
+
+    /**
+     * Call when two attempts of {@code task} have seen different items before the same position.
+     * The other tasks of its stage run the same code, so their divisions end too.
+     */
+    public void handleInputMismatch(Task task) {
+        StageRun stage = task.stage;
+        outbox.logMessage(
+                stage.job.id,
+                "%s runs undivided: two attempts of partition %d produced different records, or the same ones in another order, in the operators %s"
+                        .formatted(stage, task.index, stage.plan.getOperatorNamesList()));
+        stage.hasInputMismatch = true;
+        forbidDivision(task);
+        dividedTasks.stream()
+                .filter(other -> other.stage == stage)
+                .toList()
+                .forEach(this::forbidDivision);
     }
 
     /** Makes {@code task} run as one attempt from now on. */

@@ -48,7 +48,11 @@ public final class PartitionCatalog {
         if (!partition.hasResult) {
             stage.results.recordResult(partition, info);
         } else if (partition.digest != info.getDigest()) {
-            rejectDigest(partition, info.getDigest());
+            if (partition.isAvailable()) {
+                discardDuplicate(partition, worker);
+            } else {
+                rejectDigest(partition, info.getDigest());
+            }
             return;
         }
         if (stage.isSink()) {
@@ -66,6 +70,18 @@ public final class PartitionCatalog {
     void acceptCopy(Partition partition, WorkerState worker) {
         addHolder(partition, worker);
         cancelRedundantAttempts(partition);
+    }
+
+    /** Readers verify the first result's digest, so a second attempt's other bytes reach nobody. */
+    private void discardDuplicate(Partition partition, WorkerState worker) {
+        outbox.logMessage(
+                partition.stage.job.id,
+                "discarded a second result of partition %d of %s from %s, whose digest differs from the first; a rebuild of this stage can fail the job as nondeterministic"
+                        .formatted(partition.index, partition.stage, worker));
+        // A worker that already held the partition has kept that file.
+        if (!partition.holders.contains(worker)) {
+            deleteCopy(partition, worker);
+        }
     }
 
     /** Fails the job, because {@code digest} differs from that of the partition's first result. */

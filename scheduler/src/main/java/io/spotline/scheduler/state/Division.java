@@ -1,6 +1,7 @@
 package io.spotline.scheduler.state;
 
 import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class Division {
     private final Map<Long, Piece> piecesById = new LinkedHashMap<>();
     private final TreeMap<Long, Piece> outputsByFirst = new TreeMap<>();
     private final TreeMap<Long, Offer> offersByFirst = new TreeMap<>();
+    private final Map<Long, Long> inputDigestsByPosition = new HashMap<>();
     private int copyCount;
     private long pieceIntervalMicros;
 
@@ -63,6 +65,16 @@ public final class Division {
 
     public Collection<Piece> getPieces() {
         return piecesById.values();
+    }
+
+    /** Returns false if an earlier range has another digest at either end of {@code range}. */
+    public boolean recordInputDigests(PositionRange range, InputDigests digests) {
+        return recordInputDigest(range.getFirst(), digests.getBeforeFirst())
+                && recordInputDigest(range.getEnd(), digests.getBeforeEnd());
+    }
+
+    private boolean recordInputDigest(long position, long digest) {
+        return inputDigestsByPosition.computeIfAbsent(position, _ -> digest) == digest;
     }
 
     /** Returns the new piece, or null if another one starts at the same position. */

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
@@ -15,12 +16,15 @@ public final class Piece extends Partition {
     /** Null for an extract. */
     public final @Nullable PositionRange range;
 
+    public final InputDigests inputDigests;
+
     private final Division division;
 
     Piece(Division division, PartitionInfo info) {
         super(division.task, info);
         this.division = division;
         id = info.getKey().getPieceId();
+        inputDigests = info.getInputDigests();
         range = info.hasPieceRange() ? info.getPieceRange() : null;
     }
 

@@ -252,7 +252,7 @@ public final class Replicator {
         endpoint.incomingBytes += partition.storedBytes;
         Transfer.Builder transfer = Transfer.newBuilder();
         if (partition instanceof Piece piece && piece.range != null) {
-            transfer.setPieceRange(piece.range);
+            transfer.setPieceRange(piece.range).setInputDigests(piece.inputDigests);
         }
         outbox.getMessage(destination)
                 .addTransfers(

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
@@ -71,7 +72,18 @@ class TaskDivisionTest {
     }
 
     private PartitionInfo finishPiece(Lease lease, long pieceId) {
-        PartitionInfo piece = createPiece(pieceId, lease.task().getRange());
+        return finishPiece(lease, pieceId, 0, 0);
+    }
+
+    private PartitionInfo finishPiece(
+            Lease lease, long pieceId, long digestBeforeFirst, long digestBeforeEnd) {
+        PartitionInfo piece =
+                createPiece(pieceId, lease.task().getRange()).toBuilder()
+                        .setInputDigests(
+                                InputDigests.newBuilder()
+                                        .setBeforeFirst(digestBeforeFirst)
+                                        .setBeforeEnd(digestBeforeEnd))
+                        .build();
         cluster.leases.remove(lease);
         WorkerEvent.Builder event = WorkerEvent.newBuilder();
         event.getTaskSucceededBuilder()
@@ -201,6 +213,56 @@ class TaskDivisionTest {
                 .doesNotContain(head)
                 .map(lease -> lease.task().hasRange())
                 .containsExactly(false);
+    }
+
+    @Test
+    void sendsTheHeadTheInputDigestOfAgreeingPieces() {
+        finishPiece(helper, PIECE_ID, 50, 100);
+        reportSplit(createRange(30, 50));
+        finishPiece(cluster.leases.getLast(), -2, 30, 50);
+
+        assertLatestPieces(head, 30, -2L, PIECE_ID);
+        assertThat(cluster.attemptPieces.getLast().getFirstInputDigest()).isEqualTo(30);
+    }
+
+    @Test
+    void discardsAdjacentPiecesWithDifferentInputDigests() {
+        PartitionInfo lastPiece = finishPiece(helper, PIECE_ID, 50, 100);
+        reportSplit(createRange(30, 50));
+        cluster.attemptPieces.clear();
+        PartitionInfo middlePiece = finishPiece(cluster.leases.getLast(), -2, 30, 51);
+
+        assertThat(cluster.attemptPieces).isEmpty();
+        assertThat(cluster.deletedKeys)
+                .containsExactlyInAnyOrder(lastPiece.getKey(), middlePiece.getKey());
+        assertThat(cluster.leases)
+                .doesNotContain(head)
+                .map(lease -> lease.task().hasRange())
+                .containsExactly(false);
+    }
+
+    @Test
+    void runsUndividedAfterTheHeadReportsAnInputMismatch() {
+        PartitionInfo piece = finishPiece(helper, PIECE_ID, 50, 100);
+        cluster.failTask(head, FailureKind.FAILURE_KIND_INPUT_MISMATCH, "");
+
+        assertThat(cluster.deletedKeys).containsExactly(piece.getKey());
+        assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
+    }
+
+    @Test
+    void keepsTheFirstOfTwoResultsWithDifferentDigests() {
+        finishPiece(helper, PIECE_ID);
+        cluster.advanceTime(200_000_000);
+        Lease duplicate = cluster.leases.getLast();
+        cluster.finishTask(head, 1);
+        cluster.deletedKeys.clear();
+
+        cluster.finishTask(duplicate, 2);
+
+        assertThat(duplicate.workerId()).isNotEqualTo(head.workerId());
+        assertThat(cluster.deletedKeys).containsExactly(head.task().getKey());
+        assertThat(cluster.leases).map(Lease::getStageIndex).containsExactly(1);
     }
 
     @Test

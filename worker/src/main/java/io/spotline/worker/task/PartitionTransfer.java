@@ -160,7 +160,11 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                             .setComputeMicros(computeMicros)
                             .build();
             if (transfer.hasPieceRange()) {
-                info = info.toBuilder().setPieceRange(transfer.getPieceRange()).build();
+                info =
+                        info.toBuilder()
+                                .setPieceRange(transfer.getPieceRange())
+                                .setInputDigests(transfer.getInputDigests())
+                                .build();
             }
             if (isCopy) {
                 services.networkMeter().addStoringTime(startNanos);

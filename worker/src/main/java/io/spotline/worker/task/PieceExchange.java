@@ -16,7 +16,6 @@ import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.InputFetch;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,9 +37,10 @@ final class PieceExchange implements RangeEnvironment {
     private final SourceInput source;
     private final PositionGate gate;
     private final Listener listener;
-    private final CompletableFuture<List<MemorySegment>> pieces = new CompletableFuture<>();
+    private final CompletableFuture<Pieces> pieces = new CompletableFuture<>();
     private @Nullable InputFetch fetch;
     private long pieceMicros;
+    private long firstInputDigest;
 
     /** Where the pieces of {@link #fetch} start; -1 until it has ended. */
     private long fetchedPosition = -1;
@@ -133,7 +133,7 @@ final class PieceExchange implements RangeEnvironment {
     }
 
     @Override
-    public List<MemorySegment> awaitPieces() throws IOException {
+    public Pieces awaitPieces() throws IOException {
         waitStartNanos = System.nanoTime();
         context.loop()
                 .postAction(
@@ -168,6 +168,7 @@ final class PieceExchange implements RangeEnvironment {
         fetch = newFetch;
         fetchedPosition = -1;
         pieceMicros = message.getComputeMicros();
+        firstInputDigest = message.getFirstInputDigest();
         newFetch.addCompletionListener(
                 () -> {
                     if (newFetch.equals(fetch)) {
@@ -184,7 +185,7 @@ final class PieceExchange implements RangeEnvironment {
         }
         IOException failure = fetch.getFailure();
         if (failure == null) {
-            pieces.complete(fetch.getSegments());
+            pieces.complete(new Pieces(fetch.getSegments(), firstInputDigest));
         } else {
             pieces.completeExceptionally(failure);
         }
