@@ -1,5 +1,6 @@
 package io.spotline.scheduler;
 
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.WorkerStatus;
 import java.util.List;
@@ -24,6 +25,11 @@ public interface Scheduler {
      * with another state, as {@code job_ended}.
      */
     public Optional<JobReport> createJobReport(long jobId, long nowMicros);
+
+    /** Lists the attempts of a job that this instance saw end at {@code startMicros} or later. */
+    public default AttemptPage listAttempts(long jobId, long startMicros, long nowMicros) {
+        return AttemptPage.getDefaultInstance();
+    }
 
     public List<WorkerStatus> createWorkerStatuses(long nowMicros);
 

@@ -38,6 +38,7 @@ class ArchitectureTest {
             List.of(
                     "scheduler",
                     "scheduler.state",
+                    "scheduler.ledger",
                     "scheduler.lineage",
                     "scheduler.estimate",
                     "scheduler.report",

@@ -95,6 +95,7 @@ final class JobReporter {
                                     .clearStages()
                                     .clearDecisions()
                                     .clearTimeline()
+                                    .clearBreakdown()
                                     .build());
                 });
         return summaries;

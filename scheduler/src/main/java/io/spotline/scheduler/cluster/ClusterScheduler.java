@@ -1,6 +1,7 @@
 package io.spotline.scheduler.cluster;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.FleetChanged;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
@@ -30,6 +31,7 @@ import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
@@ -86,6 +88,7 @@ public final class ClusterScheduler implements Scheduler {
     private final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
     private final CopyCostEstimator copyCosts = new CopyCostEstimator(fleet);
     private final LocationPublisher locations;
+    private final TimeLedger ledger;
     private final Attempts attempts;
     private final Accountant accountant;
     private final Forecaster forecaster;
@@ -134,7 +137,8 @@ public final class ClusterScheduler implements Scheduler {
         this.config = config;
         outbox = new Outbox(config.leaderEpoch());
         locations = new LocationPublisher(outbox);
-        attempts = new Attempts(fleet, lineage, locations, outbox);
+        ledger = new TimeLedger(fleet, outbox);
+        attempts = new Attempts(fleet, lineage, locations, ledger, outbox);
 
         accountant = new Accountant(jobsById.values(), fleet, outbox);
         forecaster = new Forecaster(config.autoscaling(), fleet, accountant, copyCosts, outbox);
@@ -146,7 +150,7 @@ public final class ClusterScheduler implements Scheduler {
         checkpoints =
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
-        progress = new JobProgress(lineage, outbox);
+        progress = new JobProgress(lineage, ledger, outbox);
         PartitionCatalog catalog =
                 new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
         divisions = new Divisions(lineage, attempts, catalog, outbox);
@@ -259,6 +263,7 @@ public final class ClusterScheduler implements Scheduler {
         startLeading();
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
         hasFleetChanged = true;
+        ledger.addWorker(worker);
         workerEvents.adoptInventory(worker, registration);
         inventories.addInventories(worker, registration.getStageInventoriesList());
         if (grace == null) {
@@ -276,6 +281,7 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void applyWorkerEvent(WorkerState worker, WorkerEvent event) {
+        ledger.observeEvent(worker, event);
         switch (event.getEventCase()) {
             case INPUTS_FETCHED_ATTEMPT_ID ->
                     workerEvents.applyFetch(worker, event.getInputsFetchedAttemptId(), false);
@@ -312,7 +318,7 @@ public final class ClusterScheduler implements Scheduler {
                 planner.requestEvaluation();
             }
             case STORE_REACHABLE -> stalls.setStoreReachableFrom(worker, event.getStoreReachable());
-            case EVENT_NOT_SET -> {}
+            case PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
         }
     }
 
@@ -337,6 +343,7 @@ public final class ClusterScheduler implements Scheduler {
             recordedFleet = record.getFleetChanged();
         } else if (record.hasFleetChanged()) {
             uncommittedJoins.remove().forEach(fleet::markRecorded);
+            ledger.updateWorkers();
         } else if (job != null) {
             applyJobRecord(job, record);
         }
@@ -386,6 +393,7 @@ public final class ClusterScheduler implements Scheduler {
             estimator.resumeObservation(outbox.getNowMicros());
         }
         jobsById.put(job.id, job);
+        ledger.addJob(job);
         accountant.billSubmission(job);
         JobStart start = job.createJobStart();
         fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
@@ -418,6 +426,7 @@ public final class ClusterScheduler implements Scheduler {
         prefetcher.removeJob(job);
         divisions.removeJob(job);
         verifier.removeJob(job);
+        ledger.removeJob(job);
         if (hasStarted) {
             estimator.recordJobEnd();
             bandwidth.raiseEstimate();
@@ -437,11 +446,13 @@ public final class ClusterScheduler implements Scheduler {
             jobsById.values().forEach(job -> job.recordLostCompute(nowMicros));
         }
         if (grace == null) {
+            ledger.startObservation();
             if (nowMicros >= nextHousekeepingMicros) {
                 nextHousekeepingMicros = nowMicros + HOUSEKEEPING_INTERVAL_MICROS;
                 runHousekeeping(nowMicros);
             }
             if (hasFleetChanged) {
+                ledger.updateWorkers();
                 divisions.reviewDivisions();
                 proposeFleet();
             }
@@ -489,6 +500,7 @@ public final class ClusterScheduler implements Scheduler {
         lifecycle.endExpiredQuarantines();
         sizer.resizeFleet();
         lifecycle.releaseDrainedWorkers();
+        ledger.updateWorkers();
         lineage.propagateChanges();
         reclaimer.evictPartitions();
         if (nowMicros >= nextRetryMicros) {
@@ -528,6 +540,7 @@ public final class ClusterScheduler implements Scheduler {
     private void proposeAccounting() {
         nextAccountingMicros =
                 outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
+        jobsById.values().forEach(ledger::updateCounters);
         jobsById.values().stream()
                 .filter(job -> !job.isEnding)
                 .forEach(accountant::proposeAccounting);
@@ -558,13 +571,19 @@ public final class ClusterScheduler implements Scheduler {
         if (job.isCommitDecided) {
             forecaster.updateForecastIfDue(job);
         }
-        JobReport.Builder report = JobReports.createReport(job, nowMicros);
+        JobReport.Builder report = JobReports.createReport(job, ledger, nowMicros);
         // No pass updates the stall reason while a new leader waits for the workers.
         String stallReason = !hasStarted || grace != null ? stalls.findStallReason(job) : "";
         if (!stallReason.isEmpty() && !job.isCommitDecided) {
             report.setState(JobStates.STALLED).setStallReason(stallReason);
         }
         return Optional.of(report.build());
+    }
+
+    @Override
+    public AttemptPage listAttempts(long jobId, long startMicros, long nowMicros) {
+        advanceTime(nowMicros);
+        return ledger.listAttempts(jobId, startMicros);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.Edge;
@@ -28,6 +29,7 @@ public final class Attempts {
     private final Fleet fleet;
     private final Lineage lineage;
     private final LocationPublisher locations;
+    private final TimeLedger ledger;
     private final Outbox outbox;
 
     /** Stages whose attempts may have become blocked or unblocked. */
@@ -35,7 +37,13 @@ public final class Attempts {
 
     private int storeAttemptCount;
 
-    public Attempts(Fleet fleet, Lineage lineage, LocationPublisher locations, Outbox outbox) {
+    public Attempts(
+            Fleet fleet,
+            Lineage lineage,
+            LocationPublisher locations,
+            TimeLedger ledger,
+            Outbox outbox) {
+        this.ledger = ledger;
         this.fleet = fleet;
         this.lineage = lineage;
         this.locations = locations;
@@ -97,6 +105,7 @@ public final class Attempts {
         // Whether it has a slot is unknown; assuming so keeps it from being moved.
         attempt.hasStarted = report.getInputsFetched();
         attempt.progressMicros -= report.getSlotMicros();
+        ledger.updatePhase(attempt);
         if (report.getAwaitsPieces()) {
             markAwaitingPieces(attempt);
         }
@@ -120,6 +129,7 @@ public final class Attempts {
         stage.lineage.runnableRanks.clear(task.rank);
         storeAttemptCount += stage.usesStore() ? 1 : 0;
         lineage.markChanged(task.partition);
+        ledger.addAttempt(attempt);
         return attempt;
     }
 
@@ -127,6 +137,7 @@ public final class Attempts {
         if (!attempt.hasFetchedInputs) {
             attempt.hasFetchedInputs = true;
             setBlocked(attempt, false);
+            ledger.updatePhase(attempt);
             lineage.markChanged(attempt.task.partition);
         }
     }
@@ -134,6 +145,7 @@ public final class Attempts {
     public void markStarted(Attempt attempt) {
         markFetched(attempt);
         attempt.hasStarted = true;
+        ledger.updatePhase(attempt);
         attempt.progressMicros = outbox.getNowMicros();
     }
 
@@ -157,6 +169,7 @@ public final class Attempts {
         head.progressMicros = outbox.getNowMicros();
         head.isAwaitingPieces = true;
         updateBlocking(head);
+        ledger.updatePhase(head);
         // A hanging original may occupy the slot that the remaining pieces wait for.
         head.task.attempts.stream()
                 .filter(other -> other != head && other.isHead() && other.isHanging)
@@ -197,6 +210,7 @@ public final class Attempts {
     public void removeAttempt(Attempt attempt) {
         Task task = attempt.task;
         StageRun stage = task.stage;
+        ledger.removeAttempt(attempt);
         setBlocked(attempt, true);
         attempt.worker.attemptsById.remove(attempt.id);
         task.attempts = ImmutableLists.removeElement(task.attempts, attempt);
@@ -286,6 +300,7 @@ public final class Attempts {
             attempt.progressMicros = outbox.getNowMicros();
             attempt.task.stage.job.load += isBlocked ? -1 : 1;
             fleet.addLoad(attempt.worker, isBlocked ? -1 : 1);
+            ledger.updatePhase(attempt);
         }
     }
 }

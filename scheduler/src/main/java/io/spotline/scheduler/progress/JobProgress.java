@@ -11,6 +11,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResolved;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.report.JobReports;
 import io.spotline.scheduler.state.JobRun;
@@ -21,9 +22,11 @@ import io.spotline.scheduler.state.StageRun;
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
 public final class JobProgress {
     private final Lineage lineage;
+    private final TimeLedger ledger;
     private final Outbox outbox;
 
-    public JobProgress(Lineage lineage, Outbox outbox) {
+    public JobProgress(Lineage lineage, TimeLedger ledger, Outbox outbox) {
+        this.ledger = ledger;
         this.lineage = lineage;
         this.outbox = outbox;
     }
@@ -83,7 +86,7 @@ public final class JobProgress {
         if (!job.isEnding) {
             job.isEnding = true;
             JobReport report =
-                    JobReports.createReport(job, outbox.getNowMicros())
+                    JobReports.createReport(job, ledger, outbox.getNowMicros())
                             .setState(JobStates.FAILED)
                             .setFailure(failure)
                             .build();
@@ -104,6 +107,7 @@ public final class JobProgress {
         }
         stage.progress.startMicros = timeMicros;
         stage.resolveLayout(record.getLayout());
+        ledger.updateStage(stage);
         if (stage.isRetained()) {
             job.retainedStages.add(stage);
             job.frontierStages.add(stage);
@@ -135,6 +139,7 @@ public final class JobProgress {
         stage.progress.isCompleted = true;
         job.runnableStages.add(stage);
         stage.progress.endMicros = timeMicros;
+        ledger.updateStage(stage);
         stage.results.adoptTotals(record);
         for (StageRun input : stage.inputs) {
             input.progress.completedConsumerCount++;

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Partition;
@@ -40,8 +41,11 @@ public final class JobReports {
                 .setComputeSeconds(job.updateComputeSeconds(nowMicros));
     }
 
-    public static JobReport.Builder createReport(JobRun job, long nowMicros) {
-        JobReport.Builder report = createSummary(job, nowMicros).mergeFrom(job.history.build());
+    public static JobReport.Builder createReport(JobRun job, TimeLedger ledger, long nowMicros) {
+        JobReport.Builder report =
+                createSummary(job, nowMicros)
+                        .mergeFrom(job.history.build())
+                        .setBreakdown(ledger.createBreakdown(job));
         job.stages.forEach(stage -> report.addStages(createStageReport(stage)));
         return report;
     }

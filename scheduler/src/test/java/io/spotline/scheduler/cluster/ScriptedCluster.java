@@ -1,5 +1,6 @@
 package io.spotline.scheduler.cluster;
 
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
@@ -232,6 +233,10 @@ final class ScriptedCluster {
         while (leases.stream().anyMatch(lease -> lease.getStageIndex() < stageIndex)) {
             finishTask(1);
         }
+    }
+
+    AttemptPage listAttempts(long startMicros) {
+        return scheduler.listAttempts(JOB_ID, startMicros, nowMicros);
     }
 
     JobReport createReport() {

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
@@ -31,7 +32,8 @@ final class CatalogFixture {
         Fleet fleet = new Fleet();
         Lineage lineage = new Lineage();
         LocationPublisher locations = new LocationPublisher(outbox);
-        Attempts attempts = new Attempts(fleet, lineage, locations, outbox);
+        TimeLedger ledger = new TimeLedger(fleet, outbox);
+        Attempts attempts = new Attempts(fleet, lineage, locations, ledger, outbox);
         CopyPlacement placement = new CopyPlacement(fleet, new RevocationEstimator(fleet));
         Replicator replicator =
                 new Replicator(
@@ -53,7 +55,7 @@ final class CatalogFixture {
                         attempts,
                         locations,
                         replicator,
-                        new JobProgress(lineage, outbox),
+                        new JobProgress(lineage, ledger, outbox),
                         outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
         worker = fleet.addWorker(Registration.getDefaultInstance(), 0);

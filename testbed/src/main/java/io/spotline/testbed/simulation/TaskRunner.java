@@ -396,6 +396,8 @@ final class TaskRunner {
     private void finishOutput(TaskAttempt attempt) {
         if (attempt.partition.isSinkPart()) {
             attempt.phase = Phase.UPLOADING;
+            worker.reportEvent(
+                    WorkerEvent.newBuilder().setPublishingAttemptId(attempt.spec.getAttemptId()));
             startStoreRequest(
                     attempt,
                     cluster.store.mainLink,

@@ -32,6 +32,8 @@ final class HolderQueue implements ResponseHandler {
     /** Whether the slices went to other holders, so that the pending response is ignored. */
     private boolean isAbandoned;
 
+    long requestStartNanos;
+
     HolderQueue(
             FetchContext context,
             FetchProgress progress,

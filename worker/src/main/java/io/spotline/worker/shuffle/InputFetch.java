@@ -2,6 +2,7 @@ package io.spotline.worker.shuffle;
 
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ReadPriority;
+import io.spotline.protocol.message.SlowFetch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -87,6 +88,11 @@ public final class InputFetch {
 
     public @Nullable IOException getFailure() {
         return failure;
+    }
+
+    /** Returns the holder and the time of the longest finished request, without an attempt id. */
+    public SlowFetch getLongestRequest() {
+        return requests.getLongestRequest();
     }
 
     /** Returns one segment per partition, after success and while a reference remains. */

@@ -1,6 +1,7 @@
 package io.spotline.worker.shuffle;
 
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.SlowFetch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when one fetch sends a request to each holder or relay, within a limit on the requests in
@@ -50,6 +52,8 @@ final class RequestScheduler {
     private int requestLimit;
     private int requestsInFlight;
     private int scheduledPollCount;
+    private long longestRequestNanos;
+    private long longestRequestHolderId;
 
     RequestScheduler(
             FetchContext context, FetchProgress progress, SliceLoader loader, boolean isBroadcast) {
@@ -130,6 +134,7 @@ final class RequestScheduler {
 
     private void sendRequest(HolderQueue queue) {
         requestsInFlight++;
+        queue.requestStartNanos = System.nanoTime();
         queue.sendRequest(isBroadcast);
         // A broadcast reader that changed holders would be in two relay trees, and could wait for
         // a relay that waits for it.
@@ -173,6 +178,11 @@ final class RequestScheduler {
     /** Counts the end of the request of {@code queue}, which is dropped if it is empty. */
     void finishRequest(HolderQueue queue) {
         requestsInFlight--;
+        long requestNanos = System.nanoTime() - queue.requestStartNanos;
+        if (requestNanos > longestRequestNanos) {
+            longestRequestNanos = requestNanos;
+            longestRequestHolderId = queue.getWorkerId();
+        }
         slowHolders.finishRequest(queue.getWorkerId());
         if (queue.getSliceCount() == 0) {
             (queue.isRelay() ? relayQueuesByWorkerId : queuesByWorkerId)
@@ -180,6 +190,13 @@ final class RequestScheduler {
         } else {
             markIdle(queue);
         }
+    }
+
+    SlowFetch getLongestRequest() {
+        return SlowFetch.newBuilder()
+                .setHolderId(longestRequestHolderId)
+                .setRequestMicros(TimeUnit.NANOSECONDS.toMicros(longestRequestNanos))
+                .build();
     }
 
     private void markIdle(HolderQueue queue) {

@@ -10,6 +10,7 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskFailed;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     private static final int MAX_PREFETCH_THREAD_COUNT = 8;
     // A slot's share of the fetch budget is divided among this many leased source tasks.
     private static final int PREFETCHING_TASKS_PER_SLOT = 4;
+    private static final long SLOW_REQUEST_MICROS = 500_000;
     private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(1);
     private static final Duration SLOT_REPLACEMENT_DELAY = Duration.ofSeconds(5);
 
@@ -203,6 +206,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         }
         if (!areInputsFetched) {
             areInputsFetched = true;
+            reportSlowFetch();
             reportEvent(WorkerEvent.newBuilder().setInputsFetchedAttemptId(spec.getAttemptId()));
         }
         LoadedJob code = loadedJob;
@@ -230,6 +234,19 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                     services.slots()
                             .submitTask(
                                     spec, job.getThreads(), () -> computeInSlot(code, environment));
+        }
+    }
+
+    private void reportSlowFetch() {
+        // A shared or prefetched input can have waited before this attempt's lease.
+        if (measureMicrosSinceLease() >= SLOW_REQUEST_MICROS) {
+            fetches.stream()
+                    .map(InputFetch::getLongestRequest)
+                    .max(Comparator.comparingLong(SlowFetch::getRequestMicros))
+                    .filter(request -> request.getRequestMicros() >= SLOW_REQUEST_MICROS)
+                    .map(request -> request.toBuilder().setAttemptId(spec.getAttemptId()))
+                    .ifPresent(
+                            request -> reportEvent(WorkerEvent.newBuilder().setSlowFetch(request)));
         }
     }
 
@@ -308,6 +325,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
             phase = Phase.UPLOADING;
+            reportEvent(WorkerEvent.newBuilder().setPublishingAttemptId(spec.getAttemptId()));
             runStep(() -> uploadPart(info), this::finishAttempt);
         } else {
             finishAttempt(outcome);
