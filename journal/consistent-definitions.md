@@ -43,6 +43,26 @@ Only the last was built; the others were rejected by reasoning.
   that only the client has. An object beside the jar would allow larger files, but needs its own upload, retention and peer transfer,
   while the plan already survives failover and recovery. The leader sends the plan to every worker, hence the limit of 1 MiB.
 
+## Values that the check cannot judge
+
+0.2.0 failed a job that captured a constant protobuf message, whose cached hash code derives from an identity hash code. It also needed
+about 300 bytes per object of a cycle, so a trie of a fifth of the heap crashed every worker.
+
+| option | result |
+| --- | --- |
+| Exclude more fields by name | Fixes protobuf, but not the next library with a creation time or an instance id. |
+| Ignore library objects | No false alarm, but a random seed inside a library's hash function gives a wrong result again. |
+| Compare the fields that `equals` reads | Not built: hash functions and generators rarely override `equals`. |
+| **Three verdicts: equal, different, inconclusive** | |
+
+The strict digest omits the fields that library classes declare, and a difference in it fails the job. A second digest includes them.
+If only that one differs, or a digest is unknown (bounds exceeded, an exception, a class that cannot be initialized early), the worker marks
+its results, and the leader runs two non-empty tasks of the stage on a second worker. That adds up to one task's duration to such a stage.
+It misses a salt that leaves both sampled outputs equal, and one that differs between successive workers of a fleet of one.
+
+An initializer that read any other class's non-final field used to be skipped, which hid a salt beside `static int k = 31`. Now it is
+deferred only if the bytecode shows that a task can assign that field, and then the verdict is inconclusive.
+
 ## Cost
 
 Measured on 32 cores that other work kept at a load average of 50 to 110, so all times are inflated. Both sides alternated.
@@ -65,7 +85,7 @@ Without `--verify-determinism`, the chain of operators is the same as before.
 ## What the comparison does not find
 
 - A value that a function draws while a task runs, including a static field that it fills lazily.
-- A static field that only a library or reflection reads, or whose class cannot be initialized on the client.
+- A static field that only a library or reflection reads.
 - State inside a JDK object without accessors, such as a `SplittableRandom`, or inside a library's `AutoCloseable`.
 
 `--verify-determinism` finds those that differ between two workers, and a rebuild with another digest fails the job as before.

@@ -24,7 +24,11 @@ class ConsistentDefinitionIT {
     @TempDir private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"define, captures salt (long)", "initializer, SaltedJoinJob$Salts.SALT"})
+    @CsvSource({
+        "define, captures salt (long)",
+        "initializer, SaltedJoinJob$Salts.SALT",
+        "late, may hold a random seed"
+    })
     void failsJobWithRandomSalt(String origin, String expectedText) throws Exception {
         Launcher.Result result =
                 runJob(SaltedJoinJob.class, "--arg=salt=" + origin, "--workers=2")
@@ -35,9 +39,10 @@ class ConsistentDefinitionIT {
         assertThat(directory.resolve("output")).doesNotExist();
     }
 
-    @Test
-    void acceptsCollectionsWithoutIterationOrder() throws Exception {
-        runJob(SaltedJoinJob.class, "--arg=salt=unordered", "--workers=2").expectExitCode(0);
+    @ParameterizedTest
+    @ValueSource(strings = {"unordered", "ring"})
+    void completesDeterministicJob(String origin) throws Exception {
+        runJob(SaltedJoinJob.class, "--arg=salt=" + origin, "--workers=2").expectExitCode(0);
 
         assertThat(TestFiles.concatenateParts(directory.resolve("output")).lines())
                 .hasSize(SaltedJoinJob.ROW_COUNT);

@@ -1,5 +1,7 @@
 package io.spotline.execution.capture;
 
+import static io.spotline.execution.capture.ValueDigester.UNKNOWN_DIGEST;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.ValueDigester.Digest;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Digests what a job's functions capture at submission, and compares it on a worker. */
@@ -31,32 +34,57 @@ public final class CapturedValues {
     private record Value(List<Field> path, long digest) {}
 
     private record Capture(
-            long functionDigest, List<Value> values, SortedMap<String, Long> staticDigests) {}
+            long functionDigest, List<Value> values, SortedMap<String, Long> staticDigests) {
+        long computeDigest() {
+            List<Long> digests = new ArrayList<>(staticDigests.values());
+            values.forEach(value -> digests.add(value.digest()));
+            HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(functionDigest);
+            digests.forEach(hash::putLong);
+            return digests.contains(UNKNOWN_DIGEST) ? UNKNOWN_DIGEST : hash.getAsLong();
+        }
+    }
 
     private final JobClasses classes;
     private final ValueShapes shapes;
     private final ValueDigester digester;
     private final StaticFields staticFields;
-    private final Predicate<String> includesStaticField;
+    private final Predicate<String> canInitializeField;
     private final Map<String, Optional<Digest>> digestsByStaticField = new HashMap<>();
     private final Map<Set<Class<?>>, SortedMap<String, Long>> staticDigestsByTypes =
             new HashMap<>();
+    private final List<Capture> captures = new ArrayList<>();
 
-    private CapturedValues(Class<?> jobClass, Predicate<String> includesStaticField) {
-        this.classes = new JobClasses(jobClass);
-        this.shapes = new ValueShapes(classes);
+    private CapturedValues(
+            JobClasses classes,
+            List<OperatorFunctions> operators,
+            Predicate<String> canInitializeField,
+            boolean readsLibraryFields) {
+        this.classes = classes;
+        this.shapes = new ValueShapes(classes, readsLibraryFields);
         this.digester = new ValueDigester(shapes);
-        this.staticFields = new StaticFields(classes);
-        this.includesStaticField = includesStaticField;
+        this.canInitializeField = canInitializeField;
+        List<Set<Class<?>>> ownTypes = operators.stream().map(this::findOwnTypes).toList();
+        this.staticFields =
+                new StaticFields(
+                        classes,
+                        ownTypes.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+        for (int index = 0; index < operators.size(); index++) {
+            captures.add(digestOperator(operators.get(index), ownTypes.get(index)));
+        }
     }
 
     /** Initializes the classes whose static fields the functions read, and returns the digests. */
     public static CapturedState digestState(Class<?> jobClass, List<OperatorFunctions> operators) {
-        CapturedValues captured = new CapturedValues(jobClass, _ -> true);
+        JobClasses classes = new JobClasses(jobClass);
+        CapturedValues captured = new CapturedValues(classes, operators, _ -> true, false);
+        List<Capture> fullCaptures =
+                captured.shapes.hasOmittedFields()
+                        ? new CapturedValues(classes, operators, _ -> true, true).captures
+                        : captured.captures;
         CapturedState.Builder state =
                 CapturedState.newBuilder().setReleaseName(Releases.CURRENT.getName());
-        for (OperatorFunctions operator : operators) {
-            Capture capture = captured.digestOperator(operator);
+        for (int index = 0; index < operators.size(); index++) {
+            Capture capture = captured.captures.get(index);
             OperatorCapture.Builder message =
                     state.addOperatorsBuilder().setFunctionDigest(capture.functionDigest());
             capture.values().forEach(value -> message.addValueDigests(value.digest()));
@@ -64,6 +92,10 @@ public final class CapturedValues {
                 message.setStaticFieldsDigest(
                         captured.digester.digestValue(capture.staticDigests()).value());
                 state.putAllStaticFieldDigests(capture.staticDigests());
+            }
+            long fullDigest = fullCaptures.get(index).computeDigest();
+            if (fullDigest == UNKNOWN_DIGEST || fullDigest != capture.computeDigest()) {
+                message.setLibraryDigest(fullDigest);
             }
         }
         return state.build();
@@ -73,22 +105,26 @@ public final class CapturedValues {
      * Compares the operators with those of a submission that has the same fingerprint, unless an
      * earlier release submitted it.
      *
+     * @return the names of the operators for which the comparison is inconclusive: a digest is
+     *     unknown, or only the fields of library objects differ
      * @throws IllegalArgumentException with the first operator and value that differ
      */
-    public static void checkState(
+    public static Set<String> checkState(
             Class<?> jobClass, List<OperatorFunctions> operators, CapturedState expectedState) {
         if (!expectedState.getReleaseName().equals(Releases.CURRENT.getName())) {
-            return;
+            return Set.of();
         }
-        CapturedValues captured =
-                new CapturedValues(jobClass, expectedState::containsStaticFieldDigests);
+        JobClasses classes = new JobClasses(jobClass);
+        Predicate<String> canInitializeField =
+                name -> expectedState.getStaticFieldDigestsOrDefault(name, 0) != UNKNOWN_DIGEST;
+        CapturedValues captured = new CapturedValues(classes, operators, canInitializeField, false);
+        List<Capture> fullCaptures = null;
+        Set<String> unverifiedNames = new HashSet<>();
         for (int index = 0; index < operators.size(); index++) {
-            OperatorFunctions operator = operators.get(index);
-            String difference =
-                    captured.findDifference(
-                            captured.digestOperator(operator),
-                            expectedState.getOperators(index),
-                            expectedState);
+            String operatorName = operators.get(index).operatorName();
+            Capture capture = captured.captures.get(index);
+            OperatorCapture expected = expectedState.getOperators(index);
+            String difference = captured.findDifference(capture, expected, expectedState);
             if (difference != null) {
                 throw new IllegalArgumentException(
                         ("The operator \"%s\" %s differs between the submission and a worker."
@@ -97,15 +133,37 @@ public final class CapturedValues {
                                         + " as arguments, read files with the load methods of Pipeline, and sort"
                                         + " what comes from Set.of or Map.of. If the value never affects a"
                                         + " result, keep it in a transient field.")
-                                .formatted(operator.operatorName(), difference));
+                                .formatted(operatorName, difference));
+            }
+            if (capture.computeDigest() == UNKNOWN_DIGEST
+                    || expected.getLibraryDigest() == UNKNOWN_DIGEST) {
+                unverifiedNames.add(operatorName);
+            } else if (expected.getLibraryDigest() != 0) {
+                if (fullCaptures == null) {
+                    fullCaptures =
+                            new CapturedValues(classes, operators, canInitializeField, true)
+                                    .captures;
+                }
+                if (fullCaptures.get(index).computeDigest() != expected.getLibraryDigest()) {
+                    unverifiedNames.add(operatorName);
+                }
             }
         }
+        return unverifiedNames;
+    }
+
+    private static boolean differsFrom(long digest, long expectedDigest) {
+        return digest != expectedDigest
+                && digest != UNKNOWN_DIGEST
+                && expectedDigest != UNKNOWN_DIGEST;
     }
 
     private @Nullable String findDifference(
             Capture actual, OperatorCapture expected, CapturedState expectedState) {
         for (Map.Entry<String, Long> field : actual.staticDigests().entrySet()) {
-            if (field.getValue() != expectedState.getStaticFieldDigestsOrThrow(field.getKey())) {
+            if (differsFrom(
+                    field.getValue(),
+                    expectedState.getStaticFieldDigestsOrDefault(field.getKey(), UNKNOWN_DIGEST))) {
                 return "reads the static field " + field.getKey() + ", which";
             }
         }
@@ -115,7 +173,7 @@ public final class CapturedValues {
         for (int index = 0; index < actual.values().size(); index++) {
             Value value = actual.values().get(index);
             if (index == expected.getValueDigestsCount()
-                    || value.digest() != expected.getValueDigests(index)) {
+                    || differsFrom(value.digest(), expected.getValueDigests(index))) {
                 return value.path().isEmpty()
                         ? "has a function or parameter that"
                         : "captures " + describePath(value.path()) + ", which";
@@ -124,15 +182,21 @@ public final class CapturedValues {
         return null;
     }
 
-    private Capture digestOperator(OperatorFunctions operator) {
+    private Set<Class<?>> findOwnTypes(OperatorFunctions operator) {
+        Set<Class<?>> ownTypes = new HashSet<>(shapes.getShape(operator.recordType()).ownTypes());
+        for (Object function : operator.functions()) {
+            ownTypes.addAll(digester.digestValue(function).ownTypes());
+        }
+        return ownTypes;
+    }
+
+    private Capture digestOperator(OperatorFunctions operator, Set<Class<?>> ownTypes) {
         HashStream64 functionHash = Hashing.xxh3_64().hashStream();
         List<Value> values = new ArrayList<>();
-        Set<Class<?>> ownTypes = new HashSet<>(shapes.getShape(operator.recordType()).ownTypes());
         for (Object function : operator.functions()) {
             if (function == null) {
                 continue;
             }
-            ownTypes.addAll(digester.digestValue(function).ownTypes());
             Shape shape = shapes.getShape(function.getClass());
             functionHash.putLong(shape.typeDigest());
             if (shape.kind() == Kind.FIELDS && !(function instanceof Enum)) {
@@ -191,20 +255,21 @@ public final class CapturedValues {
     }
 
     private Optional<Digest> digestStaticField(MemberName name) {
-        Optional<Field> field =
-                includesStaticField.test(name.getQualifiedName())
-                        ? staticFields.resolveField(name)
-                        : Optional.empty();
+        Optional<Field> field = staticFields.resolveField(name);
         if (field.isEmpty()) {
             return Optional.empty();
+        }
+        Optional<Digest> unknown = Optional.of(new Digest(UNKNOWN_DIGEST, Set.of()));
+        if (!canInitializeField.test(name.getQualifiedName())
+                || !staticFields.canInitializeEarly(field.get().getDeclaringClass())) {
+            return unknown;
         }
         Object value;
         try {
             value = ValueShapes.readField(field.get(), null);
         } catch (Error _) {
-            // The initializer needs a file, a native library or memory that this machine lacks. A
-            // task that reads the field here fails with that cause, so it produces no other result.
-            return Optional.empty();
+            // The initializer needs a file, a native library or memory that this machine lacks.
+            return unknown;
         }
         return Optional.of(digester.digestValue(value));
     }

@@ -47,6 +47,10 @@ final class JobClasses {
         return isInJar(type) && hasOwnPackage(type.getName());
     }
 
+    boolean isLibraryClass(Class<?> type) {
+        return isInJar(type) && !hasOwnPackage(type.getName());
+    }
+
     /** Returns the class file of one of the job's own classes, without loading the class. */
     Optional<ClassModel> findClass(String className) {
         return hasOwnPackage(className)

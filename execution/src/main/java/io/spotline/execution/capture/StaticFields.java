@@ -3,7 +3,6 @@ package io.spotline.execution.capture;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
-import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.LoadableConstantEntry;
@@ -24,31 +23,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the static fields that an object's methods can read, from the job's own bytecode. */
 final class StaticFields {
     private static final String DEFINE_DESCRIPTOR = "(Lio/spotline/api/Pipeline;)V";
 
-    private record References(List<MemberName> methods, List<MemberName> fields) {}
+    /**
+     * @param callbacks methods that can run later, through a lambda or an object that is created
+     */
+    private record References(
+            List<MemberName> methods,
+            List<MemberName> callbacks,
+            List<MemberName> fields,
+            List<MemberName> assignedFields) {}
+
+    private record Call(MemberName method, boolean canRunInTask) {}
 
     private final JobClasses classes;
     private final Map<MemberName, References> referencesByMethod = new HashMap<>();
     private final Map<Class<?>, Set<MemberName>> fieldsByType = new HashMap<>();
 
-    StaticFields(JobClasses classes) {
+    private final Set<Class<?>> functionTypes;
+    private @Nullable Set<String> taskAssignedNames;
+
+    /** {@code functionTypes} are the job's own classes whose instances the operators hold. */
+    StaticFields(JobClasses classes, Set<Class<?>> functionTypes) {
         this.classes = classes;
+        this.functionTypes = functionTypes;
     }
 
     /** Returns the fields that instances of {@code type} read, directly or through calls. */
     Set<MemberName> findFields(Class<?> type) {
-        return fieldsByType.computeIfAbsent(
-                type,
-                _ ->
-                        findFields(
-                                Lambdas.isLambda(type)
-                                        ? Lambdas.listCalledMethods(type)
-                                        : listEntryPoints(type.getName())));
+        return fieldsByType.computeIfAbsent(type, _ -> findFields(listEntryPoints(type)));
     }
 
     /**
@@ -71,7 +79,6 @@ final class StaticFields {
                             field ->
                                     classes.isOwnClass(field.getType())
                                             || !ValueShapes.isLogger(field.getType()))
-                    .filter(field -> canInitializeEarly(field.getDeclaringClass()))
                     .filter(Field::trySetAccessible);
         } catch (ClassNotFoundException | LinkageError _) {
             // Code that refers to an absent optional dependency fails only if it runs.
@@ -97,24 +104,61 @@ final class StaticFields {
     }
 
     /** False if the initializer reads a static variable that a task may have yet to assign. */
-    private boolean canInitializeEarly(Class<?> type) {
+    boolean canInitializeEarly(Class<?> type) {
         return type == classes.getJobClass()
-                || findFields(List.of(new MemberName(type.getName(), "<clinit>", "()V"))).stream()
+                || findFields(List.of(getInitializer(type.getName()))).stream()
                         .noneMatch(
                                 field ->
                                         !field.className().equals(type.getName())
-                                                && isVariable(field));
+                                                && isAssignedByTask(field));
     }
 
-    private boolean isVariable(MemberName name) {
-        for (ClassModel model : classes.listHierarchy(name.className())) {
-            for (FieldModel field : model.fields()) {
-                if (field.fieldName().equalsString(name.name())) {
-                    return !field.flags().has(AccessFlag.FINAL);
+    /** Compares only the field's name, because code can refer to it through a subclass. */
+    private boolean isAssignedByTask(MemberName field) {
+        if (taskAssignedNames == null) {
+            taskAssignedNames = findTaskAssignedNames();
+        }
+        return taskAssignedNames.contains(field.name());
+    }
+
+    /** Assumes that a task can call every lambda and object that the job's code creates. */
+    private Set<String> findTaskAssignedNames() {
+        String jobName = classes.getJobClass().getName();
+        Deque<Call> pendingCalls = new ArrayDeque<>();
+        pendingCalls.add(new Call(new MemberName(jobName, "define", DEFINE_DESCRIPTOR), false));
+        pendingCalls.add(new Call(new MemberName(jobName, "<init>", "()V"), false));
+        for (Class<?> type : functionTypes) {
+            listEntryPoints(type).forEach(method -> pendingCalls.add(new Call(method, true)));
+        }
+        Set<String> names = new HashSet<>();
+        Set<Call> visitedCalls = new HashSet<>();
+        while (!pendingCalls.isEmpty()) {
+            Call call = pendingCalls.pop();
+            if (!visitedCalls.add(call)) {
+                continue;
+            }
+            MemberName method = call.method();
+            References references = referencesByMethod.computeIfAbsent(method, this::scanMethod);
+            references.callbacks().forEach(callback -> pendingCalls.add(new Call(callback, true)));
+            references
+                    .methods()
+                    .forEach(callee -> pendingCalls.add(new Call(callee, call.canRunInTask())));
+            Stream.of(List.of(method), references.fields(), references.assignedFields())
+                    .flatMap(List::stream)
+                    .map(MemberName::className)
+                    .forEach(
+                            name ->
+                                    pendingCalls.add(
+                                            new Call(
+                                                    getInitializer(name),
+                                                    call.canRunInTask() && !name.equals(jobName))));
+            for (MemberName field : references.assignedFields()) {
+                if (call.canRunInTask() && !method.equals(getInitializer(field.className()))) {
+                    names.add(field.name());
                 }
             }
         }
-        return false;
+        return names;
     }
 
     private Set<MemberName> findFields(List<MemberName> entryPoints) {
@@ -128,9 +172,20 @@ final class StaticFields {
                         referencesByMethod.computeIfAbsent(method, this::scanMethod);
                 fields.addAll(references.fields());
                 pendingMethods.addAll(references.methods());
+                pendingMethods.addAll(references.callbacks());
             }
         }
         return fields;
+    }
+
+    private List<MemberName> listEntryPoints(Class<?> type) {
+        return Lambdas.isLambda(type)
+                ? Lambdas.listCalledMethods(type)
+                : listEntryPoints(type.getName());
+    }
+
+    private static MemberName getInitializer(String className) {
+        return new MemberName(className, "<clinit>", "()V");
     }
 
     /** Returns the methods that a virtual call on an instance of the class can reach. */
@@ -161,9 +216,11 @@ final class StaticFields {
     }
 
     private References scanMethod(MemberName method) {
-        References references = new References(new ArrayList<>(), new ArrayList<>());
+        References references =
+                new References(
+                        new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         if (method.name().equals("<init>")) {
-            references.methods().addAll(listEntryPoints(method.className()));
+            references.callbacks().addAll(listEntryPoints(method.className()));
         }
         List<CodeElement> elements =
                 classes.findMethod(method)
@@ -173,13 +230,16 @@ final class StaticFields {
         for (CodeElement element : elements) {
             if (element instanceof FieldInstruction access && access.opcode() == Opcode.GETSTATIC) {
                 references.fields().add(getName(access.field()));
+            } else if (element instanceof FieldInstruction access
+                    && access.opcode() == Opcode.PUTSTATIC) {
+                references.assignedFields().add(getName(access.field()));
             } else if (element instanceof InvokeInstruction call) {
                 references.methods().add(getName(call.method()));
             } else if (element instanceof InvokeDynamicInstruction call) {
                 for (LoadableConstantEntry argument :
                         call.invokedynamic().bootstrap().arguments()) {
                     if (argument instanceof MethodHandleEntry handle) {
-                        references.methods().add(getName(handle.reference()));
+                        references.callbacks().add(getName(handle.reference()));
                     }
                 }
             }

@@ -8,6 +8,7 @@ import io.spotline.execution.capture.ValueShapes.Shape;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -23,8 +24,18 @@ import org.jspecify.annotations.Nullable;
  * of an unordered collection all have position 0. The objects of a cycle are digested together, as
  * a strongly connected component from Tarjan's algorithm, so no digest depends on the traversal
  * order.
+ *
+ * <p>Memory and time are bounded. A value beyond the bounds, or one that throws while it is read,
+ * has the digest {@link #UNKNOWN_DIGEST}.
  */
 final class ValueDigester {
+    static final long UNKNOWN_DIGEST = 1;
+
+    // Each takes up to about 300 bytes. Open are the path, and the unfinished cycles with their
+    // edges.
+    private static final int MAX_OPEN_ITEM_COUNT = 100_000;
+    private static final int MAX_MEMOIZED_COUNT = 50_000;
+    private static final long MAX_STEP_COUNT = 50_000_000;
     private static final Hasher64 HASHER = Hashing.xxh3_64();
     private static final int MAX_INLINE_STRING_LENGTH = 1024;
     // A smaller subgraph is digested again at each reference, so that a table's rows take no
@@ -41,10 +52,10 @@ final class ValueDigester {
     private static final class Vertex {
         final Object object;
         final long visitIndex;
-        final Iterator<?> children;
+        Iterator<?> children;
         final int positionStep;
         // References within the vertex's own component.
-        final List<Edge> cyclicEdges = new ArrayList<>();
+        List<Edge> cyclicEdges = new ArrayList<>();
         long lowLink;
         int position;
         long childSum;
@@ -52,6 +63,7 @@ final class ValueDigester {
         Set<Class<?>> ownTypes = Set.of();
         long digest;
         boolean isComplete;
+        boolean isInCycle;
 
         Vertex(Object object, long visitIndex, Iterator<?> children, boolean isOrdered) {
             this.object = object;
@@ -83,7 +95,9 @@ final class ValueDigester {
     private final ValueShapes shapes;
     private final IdentityHashMap<Object, Vertex> verticesByObject = new IdentityHashMap<>();
     private final Deque<Vertex> incompleteVertices = new ArrayDeque<>();
+    private final Set<Object> unknownValues = Collections.newSetFromMap(new IdentityHashMap<>());
     private long visitCount;
+    private long openEdgeCount;
 
     ValueDigester(ValueShapes shapes) {
         this.shapes = shapes;
@@ -94,36 +108,72 @@ final class ValueDigester {
             return new Digest(hashScalar(value), Set.of());
         }
         Vertex root = verticesByObject.get(value);
-        if (root == null) {
-            root = openVertex(value);
-            traverseGraph(root);
+        if (root != null) {
+            return new Digest(root.digest, root.ownTypes);
         }
-        return new Digest(root.digest, root.ownTypes);
+        Set<Class<?>> ownTypes = shapes.getShape(value.getClass()).ownTypes();
+        try {
+            root = unknownValues.contains(value) ? null : traverseGraph(value);
+        } catch (RuntimeException | LinkageError | StackOverflowError _) {
+            // A library's collection can load its elements lazily, or change concurrently.
+        }
+        if (root != null) {
+            if (!root.isInCycle && root.weight >= MIN_MEMOIZED_WEIGHT) {
+                verticesByObject.put(value, root);
+            }
+            return new Digest(root.digest, root.ownTypes);
+        }
+        // The outermost objects are the ones that other functions are likely to share.
+        incompleteVertices.reversed().stream()
+                .limit(8)
+                .forEach(vertex -> unknownValues.add(vertex.object));
+        for (Vertex vertex : incompleteVertices) {
+            ownTypes = mergeTypes(ownTypes, vertex.ownTypes);
+            verticesByObject.remove(vertex.object);
+        }
+        incompleteVertices.clear();
+        openEdgeCount = 0;
+        return new Digest(UNKNOWN_DIGEST, ownTypes);
     }
 
-    private void traverseGraph(Vertex root) {
+    /** Returns the complete vertex of {@code value}, or null if it exceeds a bound. */
+    private @Nullable Vertex traverseGraph(Object value) {
+        Vertex root = openVertex(value);
         Deque<Vertex> path = new ArrayDeque<>(List.of(root));
-        while (!path.isEmpty()) {
+        for (long stepCount = 0; !path.isEmpty(); stepCount++) {
+            if (stepCount == MAX_STEP_COUNT
+                    || incompleteVertices.size() + openEdgeCount > MAX_OPEN_ITEM_COUNT) {
+                return null;
+            }
             Vertex vertex = path.getFirst();
             if (vertex.children.hasNext()) {
                 Object child = vertex.children.next();
                 if (child == null || isScalar(child)) {
                     vertex.addChild(hashScalar(child));
                 } else if (verticesByObject.containsKey(child)) {
-                    vertex.addChild(verticesByObject.get(child));
+                    addEdge(vertex, verticesByObject.get(child));
+                } else if (!unknownValues.isEmpty() && unknownValues.contains(child)) {
+                    return null;
                 } else {
                     path.push(openVertex(child));
                 }
             } else {
                 path.pop();
+                vertex.children = Collections.emptyIterator();
                 if (vertex.lowLink == vertex.visitIndex) {
                     completeComponent(vertex);
                 }
                 if (!path.isEmpty()) {
-                    path.getFirst().addChild(vertex);
+                    addEdge(path.getFirst(), vertex);
                 }
             }
         }
+        return root;
+    }
+
+    private void addEdge(Vertex parent, Vertex child) {
+        parent.addChild(child);
+        openEdgeCount += child.isComplete ? 0 : 1;
     }
 
     private Vertex openVertex(Object object) {
@@ -162,7 +212,7 @@ final class ValueDigester {
             incompleteVertices.pop();
             root.digest = HASHER.hashLongLongToLong(root.childSum, 0);
             root.isComplete = true;
-            if (root.weight < MIN_MEMOIZED_WEIGHT) {
+            if (root.weight < MIN_MEMOIZED_WEIGHT || isMemoFull()) {
                 verticesByObject.remove(root.object);
             }
             return;
@@ -188,12 +238,24 @@ final class ValueDigester {
         for (long digest : digests) {
             componentSum += digest;
         }
+        // A cycle is memoized whole or not at all, so that it is never entered halfway.
+        boolean isMemoized = !isMemoFull();
         for (Vertex member : members) {
+            openEdgeCount -= member.cyclicEdges.size();
+            member.cyclicEdges = List.of();
+            if (!isMemoized) {
+                verticesByObject.remove(member.object);
+            }
             member.digest = HASHER.hashLongLongToLong(member.digest, componentSum);
             member.ownTypes = root.ownTypes;
             member.weight = MIN_MEMOIZED_WEIGHT;
             member.isComplete = true;
+            member.isInCycle = true;
         }
+    }
+
+    private boolean isMemoFull() {
+        return verticesByObject.size() - incompleteVertices.size() > MAX_MEMOIZED_COUNT;
     }
 
     private static Set<Class<?>> mergeTypes(Set<Class<?>> types, Set<Class<?>> otherTypes) {

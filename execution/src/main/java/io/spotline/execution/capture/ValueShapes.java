@@ -56,8 +56,18 @@ final class ValueShapes {
     private final JobClasses classes;
     private final Map<Class<?>, Shape> shapesByType = new HashMap<>();
 
-    ValueShapes(JobClasses classes) {
+    private final boolean readsLibraryFields;
+    private boolean hasOmittedFields;
+
+    /** Only a library knows which of its fields are caches, timestamps or identifiers. */
+    ValueShapes(JobClasses classes, boolean readsLibraryFields) {
         this.classes = classes;
+        this.readsLibraryFields = readsLibraryFields;
+    }
+
+    /** Returns whether a shape so far lacks the fields of a library class. */
+    boolean hasOmittedFields() {
+        return hasOmittedFields;
     }
 
     Shape getShape(Class<?> type) {
@@ -151,7 +161,7 @@ final class ValueShapes {
         }
         if (Lambdas.isLambda(type)) {
             String methods =
-                    classes.isInJar(type) ? Lambdas.listCalledMethods(type).toString() : "";
+                    classes.isOwnClass(type) ? Lambdas.listCalledMethods(type).toString() : "";
             return new Shape(Kind.FIELDS, hashText(methods), listFields(type), ownTypes);
         }
         if (!isOwn && isOpaque(type)) {
@@ -168,8 +178,14 @@ final class ValueShapes {
         }
         if (!isInJdk(type)) {
             List<Field> fields = type.isEnum() && !isOwn ? List.of() : listFields(type);
+            // A library can choose an implementation that suits the machine.
+            boolean omitsName = !readsLibraryFields && classes.isLibraryClass(type);
+            hasOmittedFields |= omitsName;
             return new Shape(
-                    Kind.FIELDS, type.isHidden() ? 0 : hashText(type.getName()), fields, ownTypes);
+                    Kind.FIELDS,
+                    type.isHidden() || omitsName ? 0 : hashText(type.getName()),
+                    fields,
+                    ownTypes);
         }
         if (!type.isEnum()
                 && (Comparator.class.isAssignableFrom(type)
@@ -190,7 +206,7 @@ final class ValueShapes {
                 || (!classes.isInJar(type) && type.getName().startsWith("io.spotline.execution."));
     }
 
-    private static List<Field> listFields(Class<?> type) {
+    private List<Field> listFields(Class<?> type) {
         if (isInJdk(type) && !OPEN_PACKAGES.contains(type.getPackageName())) {
             return List.of();
         }
@@ -211,7 +227,11 @@ final class ValueShapes {
                             .thenComparing(Field::getName));
             for (Field field : declaredFields) {
                 if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
-                        && !isCachedHashCode(field)) {
+                        && !isCachedHashCode(field, type)) {
+                    if (!readsLibraryFields && classes.isLibraryClass(owner)) {
+                        hasOmittedFields = true;
+                        continue;
+                    }
                     field.setAccessible(true);
                     fields.add(field);
                 }
@@ -222,13 +242,12 @@ final class ValueShapes {
     }
 
     /** A cached hash code can derive from the identity hash code of an enum or a class. */
-    private static boolean isCachedHashCode(Field field) {
+    private static boolean isCachedHashCode(Field field, Class<?> type) {
         try {
             return field.getType() == int.class
                     && !field.getDeclaringClass().isRecord()
                     && CACHED_HASH_NAME.matcher(field.getName()).matches()
-                    && field.getDeclaringClass().getMethod("hashCode").getDeclaringClass()
-                            != Object.class;
+                    && type.getMethod("hashCode").getDeclaringClass() != Object.class;
         } catch (NoSuchMethodException | LinkageError _) {
             return false;
         }

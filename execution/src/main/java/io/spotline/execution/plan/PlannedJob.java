@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -34,18 +35,21 @@ public final class PlannedJob implements LoadedJob {
     private final Runnable releaseClasses;
     private final BroadcastCache broadcastCache = new BroadcastCache();
     private final boolean digestsOperators;
+    private final Set<String> unverifiedOperatorNames;
 
     private PlannedJob(
             List<PlannedStage> stages,
             StageGraph stageGraph,
             ClassLoader classLoader,
             Runnable releaseClasses,
-            boolean digestsOperators) {
+            boolean digestsOperators,
+            Set<String> unverifiedOperatorNames) {
         this.stages = stages;
         this.stageGraph = stageGraph;
         this.classLoader = classLoader;
         this.releaseClasses = releaseClasses;
         this.digestsOperators = digestsOperators;
+        this.unverifiedOperatorNames = unverifiedOperatorNames;
     }
 
     /**
@@ -69,6 +73,7 @@ public final class PlannedJob implements LoadedJob {
                             .setFormatVersion(graph.formatVersion.number)
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
+            Set<String> unverifiedOperatorNames = Set.of();
             switch (context) {
                 case DefinitionContext.Local _ -> {}
                 case DefinitionContext.Client _ ->
@@ -77,15 +82,21 @@ public final class PlannedJob implements LoadedJob {
                                         job.getClass(), graph.listOperatorFunctions()));
                 case DefinitionContext.Worker(JobStart start) -> {
                     checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
-                    CapturedValues.checkState(
-                            job.getClass(),
-                            graph.listOperatorFunctions(),
-                            start.getGraph().getCapturedState());
+                    unverifiedOperatorNames =
+                            CapturedValues.checkState(
+                                    job.getClass(),
+                                    graph.listOperatorFunctions(),
+                                    start.getGraph().getCapturedState());
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
                 }
             }
             return new PlannedJob(
-                    stages, stageGraph.build(), classLoader, releaseClasses, digestsOperators);
+                    stages,
+                    stageGraph.build(),
+                    classLoader,
+                    releaseClasses,
+                    digestsOperators,
+                    unverifiedOperatorNames);
         } finally {
             replaceContextClassLoader(previousLoader);
         }
@@ -134,7 +145,17 @@ public final class PlannedJob implements LoadedJob {
                                                         ? UnaryOperator.identity()
                                                         : digests::interceptOutput))
                         .endTask();
-        return digests == null ? result : digests.addDigests(result);
+        return markUnverifiedOperator(digests == null ? result : digests.addDigests(result), stage);
+    }
+
+    private PartitionInfo markUnverifiedOperator(PartitionInfo result, PlannedStage stage) {
+        List<String> names = stage.stage().getOperatorNamesList();
+        for (int index = 0; index < names.size(); index++) {
+            if (unverifiedOperatorNames.contains(names.get(index))) {
+                return result.toBuilder().setUnverifiedOperatorIndex(index).build();
+            }
+        }
+        return result;
     }
 
     @Override

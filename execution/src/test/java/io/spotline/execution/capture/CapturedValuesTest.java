@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.Value;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobJars;
 import io.spotline.execution.JobLoader;
@@ -13,8 +14,10 @@ import io.spotline.execution.capture.CapturingJobs.LegitimateJob;
 import io.spotline.execution.capture.CapturingJobs.OperatorJob;
 import io.spotline.execution.capture.CapturingJobs.SourceJob;
 import io.spotline.execution.capture.CapturingJobs.ValueJob;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.OperatorCapture;
+import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +35,14 @@ class CapturedValuesTest {
 
     @BeforeEach
     void createJar(@TempDir Path directory) throws IOException {
-        jar = JobJars.createJar(directory, CapturingJobs.class, Logger.class, Hashing.class);
+        jar =
+                JobJars.createJar(
+                        directory,
+                        CapturingJobs.class,
+                        Logger.class,
+                        Hashing.class,
+                        Value.class,
+                        Failure.class);
     }
 
     @ParameterizedTest
@@ -57,8 +67,7 @@ class CapturedValuesTest {
                 "negation",
                 "comparator",
                 "collector",
-                "threadLocal",
-                "library"
+                "threadLocal"
             })
     void detectsDifferenceInsideValue(String kind) throws Exception {
         assertDifference(
@@ -108,6 +117,7 @@ class CapturedValuesTest {
         "anonymous, captures salt (long)",
         "constant, reads the static field $SourceJob.SALT",
         "assigned, reads the static field $SourceJob.assignedSalt",
+        "configured, reads the static field $SourceJob$Configured.SALT",
         "holder, reads the static field $SourceJob$Holder.TABLE",
         "indirect, reads the static field $SourceJob$Holder.TABLE",
         "constructor, reads the static field $SourceJob.SALT",
@@ -128,6 +138,38 @@ class CapturedValuesTest {
         try (LoadedJob job = loadOnWorker(start, 2)) {
             assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("out"))
                     .containsExactly("task <0>", "task <1>", "task <4>", "task <9>");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "library, 1, false",
+        "library, 2, true",
+        "message, 1, false",
+        "ownMessage, 1, false",
+        "largeCycle, 1, true",
+        "failingIterator, 1, true"
+    })
+    void requestsVerificationOnlyIfComparisonIsInconclusive(
+            String kind, long workerSalt, boolean isInconclusive) throws Exception {
+        JobStart start = createJobStart(ValueJob.class, Map.of("kind", kind), 1);
+
+        try (LoadedJob job = loadOnWorker(start, workerSalt)) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions())
+                    .extracting(PartitionInfo::hasUnverifiedOperatorIndex)
+                    .containsExactly(isInconclusive);
+        }
+    }
+
+    @Test
+    void leavesInitializerThatDependsOnTaskToVerification() throws Exception {
+        JobStart start = createJobStart(SourceJob.class, Map.of("source", "late"), 1);
+
+        try (LoadedJob job = loadOnWorker(start, 1)) {
+            TestJobs.Result result = TestJobs.runJob(job, TestJobs.LARGE_BUDGET);
+
+            assertThat(result.getLines("out")).containsExactly("10");
+            assertThat(result.partitions().getFirst().getUnverifiedOperatorIndex()).isEqualTo(2);
         }
     }
 

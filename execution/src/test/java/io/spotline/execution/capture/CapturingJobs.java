@@ -2,6 +2,7 @@ package io.spotline.execution.capture;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.Value;
 import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
@@ -10,10 +11,12 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
+import io.spotline.protocol.message.Failure;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -85,7 +88,7 @@ public final class CapturingJobs {
         public void define(Pipeline pipeline) {
             Object value = createValue(pipeline.getArgument("kind"), getSalt());
             pipeline.range(1)
-                    .map(String.class, _ -> value.toString())
+                    .map(String.class, _ -> value.getClass().getName())
                     .named("salted")
                     .writeText("out", line -> line);
         }
@@ -106,7 +109,7 @@ public final class CapturingJobs {
                     map.put(3 - salt, "");
                     yield Collections.unmodifiableMap(map);
                 }
-                case "cycle" -> createRing(50_000, salt);
+                case "cycle" -> createRing(5_000, salt);
                 case "enum" -> Strand.values()[(int) salt];
                 case "instant" -> Instant.ofEpochSecond(salt);
                 case "uuid" -> new UUID(0, salt);
@@ -121,6 +124,23 @@ public final class CapturingJobs {
                 case "collector" -> Collectors.partitioningBy(isSalt);
                 case "threadLocal" -> ThreadLocal.withInitial(() -> salt);
                 case "library" -> Hashing.murmur3_128(Math.toIntExact(salt));
+                case "message" ->
+                        Set.of(Value.newBuilder().setStringValue("constant").build(), "", 1);
+                case "ownMessage" ->
+                        Set.of(Failure.newBuilder().setMessage("constant").build(), "", 1);
+                case "largeCycle" -> createRing(200_000, 0);
+                case "failingIterator" ->
+                        new AbstractList<String>() {
+                            @Override
+                            public String get(int index) {
+                                throw new IllegalStateException("not connected");
+                            }
+
+                            @Override
+                            public int size() {
+                                return 1;
+                            }
+                        };
                 default -> throw new IllegalArgumentException("kind=" + kind);
             };
         }
@@ -221,10 +241,23 @@ public final class CapturingJobs {
         private static final long SALT = getSalt();
         private static final LongSupplier INDIRECT_SALT = () -> Holder.TABLE[0];
         private static long assignedSalt;
+        private static long assignedByTask;
         private final Settings settings = new Settings("run", getSalt());
 
         private static final class Holder {
             static final long[] TABLE = {getSalt()};
+        }
+
+        private static final class Limits {
+            static int maxLength = 31;
+        }
+
+        private static final class Configured {
+            static final long SALT = getSalt() + Limits.maxLength + assignedSalt;
+        }
+
+        private static final class Late {
+            static final long SALT = assignedByTask;
         }
 
         private record Salted(long value) {
@@ -254,6 +287,12 @@ public final class CapturingJobs {
                                 };
                         case "constant" -> _ -> SALT;
                         case "assigned" -> _ -> assignedSalt;
+                        case "configured" -> _ -> Configured.SALT;
+                        case "late" ->
+                                number -> {
+                                    assignedByTask = number + 10;
+                                    return Late.SALT;
+                                };
                         case "holder" -> SourceJob::readHolder;
                         case "indirect" -> _ -> INDIRECT_SALT.getAsLong();
                         case "constructor" -> number -> new Salted(number).value();
@@ -336,7 +375,7 @@ public final class CapturingJobs {
                             byIdentity,
                             keys,
                             selfContaining,
-                            createRing(50_000, 0),
+                            createRing(5_000, 0),
                             hasher,
                             LOG,
                             Thread.currentThread(),

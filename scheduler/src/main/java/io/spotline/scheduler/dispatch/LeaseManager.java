@@ -70,7 +70,9 @@ public final class LeaseManager {
 
     private boolean leaseIfEligible(
             Task task, WorkerState worker, Division.Gap gap, @Nullable Attempt original) {
-        if (!isEligible(task, worker, original == null ? null : original.worker)) {
+        WorkerState originalWorker = original == null ? null : original.worker;
+        if (!isEligible(task, worker, originalWorker)
+                || !verifier.acceptsWorker(worker, task, other -> isEligible(task, other, null))) {
             return false;
         }
         Attempt attempt = attempts.leaseRange(task, worker, gap);
@@ -87,7 +89,6 @@ public final class LeaseManager {
         return acceptsStage(worker, task.stage)
                 && (originalWorker == null
                         || (worker != originalWorker && !worker.isBlockedByOverdueAttempt(task)))
-                && failures.acceptsRetry(worker, task, originalWorker)
-                && verifier.acceptsWorker(worker, task);
+                && failures.acceptsRetry(worker, task, originalWorker);
     }
 }

@@ -68,6 +68,7 @@ final class ScriptedCluster {
     final Map<Long, List<LeaderMessage>> messagesByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
+    boolean hasUnverifiedOperator;
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
     private Scheduler scheduler = createScheduler();
@@ -178,6 +179,9 @@ final class ScriptedCluster {
                         .setStoredBytes(partitionBytes)
                         .setComputeMicros(1000)
                         .setObjectId(lease.task().getAttemptId());
+        if (hasUnverifiedOperator) {
+            info.setRecordCount(1).setUnverifiedOperatorIndex(0);
+        }
         WorkerEvent.Builder event =
                 WorkerEvent.newBuilder()
                         .setTaskSucceeded(

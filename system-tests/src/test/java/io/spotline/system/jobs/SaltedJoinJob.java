@@ -13,14 +13,38 @@ import java.util.stream.IntStream;
 
 /**
  * Joins a range with itself on a salted key. The argument {@code salt} selects the salt's origin:
- * {@code define} and {@code initializer} draw it at random, and {@code unordered} derives it from
- * collections whose iteration order differs between processes.
+ * {@code define}, {@code initializer} and {@code late} draw it at random, {@code ring} reads a
+ * value that is too large to compare, and {@code unordered} derives it from collections whose
+ * iteration order differs between processes.
  */
 public final class SaltedJoinJob implements Job {
     public static final int ROW_COUNT = 100;
 
     private static final class Salts {
         static final long SALT = new Random().nextLong();
+    }
+
+    /** Cannot be initialized before a task has run, so its salt cannot be compared. */
+    private static final class LateSalts {
+        static final long SALT = new Random().nextLong() + (hasStartedTask ? 1 : 0);
+    }
+
+    private static volatile boolean hasStartedTask;
+
+    /** A cycle of a million objects. */
+    private static final class Ring {
+        static final Ring FIRST = createRing();
+        Ring next = this;
+
+        private static Ring createRing() {
+            Ring first = new Ring();
+            for (int count = 0; count < 1_000_000; count++) {
+                Ring link = new Ring();
+                link.next = first.next;
+                first.next = link;
+            }
+            return first;
+        }
     }
 
     @Override
@@ -35,6 +59,12 @@ public final class SaltedJoinJob implements Job {
                 switch (pipeline.getArgument("salt")) {
                     case "define" -> number -> number ^ salt;
                     case "initializer" -> number -> number ^ Salts.SALT;
+                    case "late" ->
+                            number -> {
+                                hasStartedTask = true;
+                                return number ^ LateSalts.SALT;
+                            };
+                    case "ring" -> number -> Ring.FIRST.next == Ring.FIRST ? 0 : number;
                     default -> number -> number + numbers.size() + names.size();
                 };
         Dataset<Long> rows = pipeline.range(ROW_COUNT);
