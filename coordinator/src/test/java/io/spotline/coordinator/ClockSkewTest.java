@@ -3,6 +3,7 @@ package io.spotline.coordinator;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +53,11 @@ class ClockSkewTest {
             assertThat(secondSeconds)
                     .isBetween(firstSeconds, (System.nanoTime() - startNanos) / 1e9);
 
+            for (int index : followers) {
+                waitUntil(
+                        "member " + index + " has stored its clock's offset",
+                        () -> Files.exists(group.getDataDirectory(index).resolve("clock-offset")));
+            }
             followers.forEach(group::stopMember);
             for (int index : followers) {
                 group.startMember(index);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,26 +19,43 @@ import org.slf4j.LoggerFactory;
  * <p>Each Raft entry carries the leader's time, which this class extrapolates on the monotonic
  * clock. Only the time for which this process was down is taken from the system clock, whose offset
  * from the leader's is stored in the data directory. Thread-safe.
+ *
+ * <p>An entry can be arbitrarily late, so by itself it is only a lower bound. The estimate moves
+ * back only to two entries that have arrived as far apart as they were created.
  */
 public final class ClusterClock {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final long OFFSET_TOLERANCE_MICROS = 1_000_000;
+    private static final long CALIBRATION_INTERVAL_MICROS = 1_000_000;
+    private static final long MAX_DELAY_VARIATION_MICROS = 100_000;
+
+    /** {@code originMicros} is {@code timeMicros} minus the monotonic clock at the arrival. */
+    private record Entry(long timeMicros, long originMicros) {}
 
     private final InstantSource systemClock;
+    private final LongSupplier monotonicClock;
     private final Path offsetFile;
     private long savedOffsetMicros;
 
     /** The estimate minus the monotonic clock. */
     private long originMicros;
 
-    /** The tenure of the last entry that arrived while this process ran, or 0. */
-    private long observedTenureId;
+    /** The first of the latest consecutive entries that had about the same delay. */
+    private Entry referenceEntry = new Entry(0, 0);
 
-    /** The lower bound on {@link #originMicros} from the last entry on the disk. */
+    /** The lower bound on {@link #originMicros} from the disk, until the first calibration. */
     private long replayedOriginMicros = Long.MIN_VALUE;
 
     public ClusterClock(InstantSource systemClock, DataDirectory dataDirectory) throws IOException {
+        this(systemClock, () -> System.nanoTime() / 1000, dataDirectory);
+    }
+
+    /** {@code monotonicClock} counts microseconds. */
+    ClusterClock(
+            InstantSource systemClock, LongSupplier monotonicClock, DataDirectory dataDirectory)
+            throws IOException {
         this.systemClock = systemClock;
+        this.monotonicClock = monotonicClock;
         offsetFile = dataDirectory.getClockOffsetFile();
         try {
             if (Files.exists(offsetFile)) {
@@ -54,14 +72,18 @@ public final class ClusterClock {
         originMicros = getSystemMicros() + savedOffsetMicros - getMonotonicMicros();
     }
 
-    /** Records an entry that a leader has just committed. A delayed one moves nothing back. */
-    synchronized void recordNewEntry(long tenureId, long timeMicros) {
-        long entryOriginMicros = timeMicros - getMonotonicMicros();
-        originMicros =
-                tenureId == observedTenureId
-                        ? Math.max(originMicros, entryOriginMicros)
-                        : entryOriginMicros;
-        observedTenureId = tenureId;
+    /** Records an entry that has arrived from a leader while this process ran. */
+    synchronized void recordNewEntry(long timeMicros) {
+        Entry entry = new Entry(timeMicros, timeMicros - getMonotonicMicros());
+        originMicros = Math.max(originMicros, entry.originMicros());
+        if (Math.abs(entry.originMicros() - referenceEntry.originMicros())
+                > MAX_DELAY_VARIATION_MICROS) {
+            referenceEntry = entry;
+        } else if (timeMicros - referenceEntry.timeMicros() >= CALIBRATION_INTERVAL_MICROS) {
+            originMicros = Math.max(referenceEntry.originMicros(), entry.originMicros());
+            replayedOriginMicros = Long.MIN_VALUE;
+            referenceEntry = entry;
+        }
     }
 
     /** Records an entry from the disk. Its age is unknown, so it is only a lower bound. */
@@ -70,10 +92,7 @@ public final class ClusterClock {
     }
 
     public synchronized long estimateLeaderMicros() {
-        return getMonotonicMicros()
-                + (observedTenureId == 0
-                        ? Math.max(originMicros, replayedOriginMicros)
-                        : originMicros);
+        return getMonotonicMicros() + Math.max(originMicros, replayedOriginMicros);
     }
 
     public long getSystemMicros() {
@@ -89,7 +108,7 @@ public final class ClusterClock {
         }
     }
 
-    private static long getMonotonicMicros() {
-        return System.nanoTime() / 1000;
+    private long getMonotonicMicros() {
+        return monotonicClock.getAsLong();
     }
 }

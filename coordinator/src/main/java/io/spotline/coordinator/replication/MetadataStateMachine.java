@@ -152,7 +152,7 @@ final class MetadataStateMachine extends BaseStateMachine {
                                     .formatted(fragment.getTerm(), entry.getTerm())));
         }
         if (fragment.getTimeMicros() != 0 && entry.getIndex() > lastReplayedIndex) {
-            clock.recordNewEntry(state.getPosition().getTenureId(), fragment.getTimeMicros());
+            clock.recordNewEntry(fragment.getTimeMicros());
         } else if (fragment.getTimeMicros() != 0) {
             clock.recordReplayedEntry(fragment.getTimeMicros());
         }
