@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,8 +56,6 @@ public final class Coordinator implements AutoCloseable {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
-
-    private volatile Supplier<Optional<RaftMember>> memberSupplier = Optional::empty;
 
     private Coordinator() {}
 
@@ -146,11 +143,10 @@ public final class Coordinator implements AutoCloseable {
                         clock,
                         peerClient,
                         leadership::signalChange);
-        memberSupplier = supervisor::findMember;
         CoordinatorView view = new View(config.address(), supervisor, leadership, registry);
         WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader);
         addResource(new RestServer(config.address(), credentials, view, jars));
-        startWorkerServer(config, credentials, workerEndpoint);
+        startWorkerServer(config, credentials, workerEndpoint, supervisor);
         startLoop(
                 "leadership",
                 () -> leadership.monitorLeadership(supervisor, workerEndpoint),
@@ -159,7 +155,10 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private void startWorkerServer(
-            CoordinatorConfig config, Credentials credentials, WorkerEndpoint workerEndpoint)
+            CoordinatorConfig config,
+            Credentials credentials,
+            WorkerEndpoint workerEndpoint,
+            MemberSupervisor supervisor)
             throws IOException {
         int threadCount =
                 Math.clamp(
@@ -179,7 +178,7 @@ public final class Coordinator implements AutoCloseable {
                                 config.address().host(), config.address().getWorkerPort()),
                         timeouts,
                         workerEndpoint));
-        new LeaderWatcher(memberSupplier)
+        new LeaderWatcher(supervisor::findMember)
                 .start(
                         transport,
                         timeouts,
@@ -217,11 +216,6 @@ public final class Coordinator implements AutoCloseable {
     private synchronized <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
         return resource;
-    }
-
-    /** Stops the Raft server as a disk error does; the supervisor then restarts it. */
-    void stopRaftServer() throws IOException {
-        memberSupplier.get().orElseThrow().close();
     }
 
     /** Blocks until this coordinator is closed, and throws the error that stopped it, if any. */

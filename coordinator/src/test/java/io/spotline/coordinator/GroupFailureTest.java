@@ -378,7 +378,7 @@ class GroupFailureTest {
             Files.write(findVoteFile(index), new byte[0]);
         }
         for (int index : damagedIndexes) {
-            group.getMember(index).stopRaftServer();
+            group.createRaftAdmin(index).stopReplica();
         }
 
         assertRecoveryInNewGroup(jobId);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.coordinator.replication.RaftAdmin;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.Releases;
@@ -140,6 +141,11 @@ public final class TestGroup implements AutoCloseable {
 
     Coordinator getMember(int index) {
         return members[index];
+    }
+
+    RaftAdmin createRaftAdmin(int index) throws Exception {
+        return new RaftAdmin(
+                addresses.get(index), getHealth(index).getCoordinatorId(), credentials);
     }
 
     void stopMember(int index) {

@@ -118,6 +118,26 @@ class UnusableStoreTest {
         }
     }
 
+    @Test
+    void repeatsTransferWhenLeaderWithoutStoreIsElectedAgain() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 3)) {
+            group.startAllMembers();
+            int leader = group.findLeaderIndex();
+            String leaderId = group.getHealth(leader).getCoordinatorId();
+            group.store.cutOffMemberIndex = leader;
+            waitUntil("another coordinator leads", () -> group.findLeaderIndex() != leader);
+
+            waitUntil(
+                    "the first coordinator leads again",
+                    () -> {
+                        group.createRaftAdmin(group.findLeaderIndex()).requestLeader(leaderId);
+                        return group.findLeaderIndex() == leader;
+                    });
+
+            waitUntil("the transfer is repeated", () -> group.findLeaderIndex() != leader);
+        }
+    }
+
     private void unmountStore() throws Exception {
         Files.move(directory.resolve("store"), directory.resolve("volume"));
         Files.createDirectory(directory.resolve("store"));

@@ -16,11 +16,14 @@ public final class StoreHandover {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     // After an outage of the store itself, the leader's retry backoff can outlast a follower's.
     private static final int REQUIRED_CHECK_COUNT = 4;
-    // Bounds the rate of failovers if the store fails only requests that the probe does not send.
-    private static final Duration MIN_HANDOVER_INTERVAL = Duration.ofMinutes(1);
+    // A transfer can fail, or this member can win the next election. The backoff bounds the rate of
+    // failovers if the store fails only requests that the probe does not send.
+    private static final Duration MIN_BACKOFF = Duration.ofSeconds(1);
+    private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
 
     private final PeerHttpClient peerClient;
     private volatile long nextHandoverNanos = System.nanoTime();
+    private volatile long backoffNanos;
 
     public StoreHandover(PeerHttpClient peerClient) {
         this.peerClient = peerClient;
@@ -55,14 +58,19 @@ public final class StoreHandover {
 
     private void transferLeadership(RaftMember member, String successorId) {
         LOG.warn("member {} can reach the store; transferring the leadership to it", successorId);
-        nextHandoverNanos = System.nanoTime() + MIN_HANDOVER_INTERVAL.toNanos();
+        boolean isRepetition = System.nanoTime() - nextHandoverNanos < MAX_BACKOFF.toNanos();
+        backoffNanos =
+                Math.clamp(
+                        isRepetition ? 2 * backoffNanos : 0,
+                        MIN_BACKOFF.toNanos(),
+                        MAX_BACKOFF.toNanos());
+        nextHandoverNanos = System.nanoTime() + backoffNanos;
         try {
             member.transferLeadership(successorId);
         } catch (IOException e) {
             // A successful transfer can interrupt this thread before it has the reply.
             if (member.findLeaderTerm().isPresent()) {
                 LOG.warn("cannot transfer the leadership: {}", e.toString());
-                nextHandoverNanos = System.nanoTime();
             }
         }
     }

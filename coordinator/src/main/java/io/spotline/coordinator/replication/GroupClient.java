@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.GroupInfoReply;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.retry.RetryPolicies;
@@ -91,8 +92,14 @@ final class GroupClient {
     }
 
     private RaftClient createClient(RaftPeer peer, Duration timeout) {
+        return createClient(settings, GroupRegistry.getRaftGroupId(group), peer, timeout);
+    }
+
+    /** Returns a client that sends each request once, to {@code peer}. */
+    static RaftClient createClient(
+            RaftSettings settings, RaftGroupId groupId, RaftPeer peer, Duration timeout) {
         return RaftClient.newBuilder()
-                .setRaftGroup(RaftGroup.valueOf(GroupRegistry.getRaftGroupId(group), peer))
+                .setRaftGroup(RaftGroup.valueOf(groupId, peer))
                 .setLeaderId(peer.getId())
                 .setProperties(settings.createClientProperties(timeout))
                 .setParameters(settings.createTlsParameters())
