@@ -13,8 +13,30 @@ public final class ByteWriter {
     /** The limit on the encoded size of one record, including its key. */
     public static final int MAX_RECORD_BYTES = 64 << 20;
 
+    private final boolean isExact;
     private byte[] buffer = new byte[256];
     private int position;
+
+    /** Creates a writer that gives equal values equal bytes, for example all NaNs. */
+    public ByteWriter() {
+        this(false);
+    }
+
+    private ByteWriter(boolean isExact) {
+        this.isExact = isExact;
+    }
+
+    /**
+     * Creates a writer that preserves whatever job code can observe of a value, such as the bits of
+     * a NaN, or else throws {@link UnsupportedDataException}.
+     */
+    public static ByteWriter createExactWriter() {
+        return new ByteWriter(true);
+    }
+
+    boolean isExact() {
+        return isExact;
+    }
 
     /** Returns the backing array, which a later write can replace. */
     public byte[] getBuffer() {
@@ -81,11 +103,11 @@ public final class ByteWriter {
     }
 
     public void writeFloat(float value) {
-        writeFixedInt(Float.floatToIntBits(value));
+        writeFixedInt(isExact ? Float.floatToRawIntBits(value) : Float.floatToIntBits(value));
     }
 
     public void writeDouble(double value) {
-        writeLong(Double.doubleToLongBits(value));
+        writeLong(isExact ? Double.doubleToRawLongBits(value) : Double.doubleToLongBits(value));
     }
 
     public void writeRawBytes(byte[] source, int offset, int length) {

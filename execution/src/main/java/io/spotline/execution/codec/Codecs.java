@@ -83,6 +83,12 @@ public final class Codecs {
     private record ListCodec<T>(Codec<T> elementCodec) implements Codec<List<@Nullable T>> {
         @Override
         public void encode(ByteWriter writer, List<@Nullable T> elements) {
+            if (writer.isExact() && !ListClasses.isReplaceable(elements)) {
+                throw new UnsupportedDataException(
+                        "A list of "
+                                + elements.getClass()
+                                + " overrides toString, which decoding would lose");
+            }
             writer.writeVarint(elements.size());
             for (T element : elements) {
                 elementCodec.encodeNullable(writer, element);

@@ -71,7 +71,7 @@ final class RecordCodecGenerator {
                     .getConstructor()
                     .newInstance();
         } catch (ReflectiveOperationException exception) {
-            throw createAccessException(exception);
+            throw createAccessException(record, exception);
         }
     }
 
@@ -159,7 +159,7 @@ final class RecordCodecGenerator {
             code.storeLocal(kind, slot);
             slotsByName.put(component.name(), slot);
         }
-        MethodHandle constructor = findConstructor();
+        MethodHandle constructor = findConstructor(record);
         loadConstant(code, CD_MethodHandle, constructor);
         for (Component component : record.components()) {
             code.loadLocal(
@@ -169,21 +169,24 @@ final class RecordCodecGenerator {
         invokeHandle(code, constructor).areturn();
     }
 
-    /** Reads the field, because an overridden accessor need not return the constructor's value. */
     private void loadComponent(CodeBuilder code, Component component) {
-        MethodHandle getter;
-        try {
-            Field field = record.type().getDeclaredField(component.name());
-            field.setAccessible(true);
-            getter = eraseTypes(MethodHandles.lookup().unreflectGetter(field));
-        } catch (ReflectiveOperationException exception) {
-            throw createAccessException(exception);
-        }
+        MethodHandle getter = findGetter(record, component);
         loadConstant(code, CD_MethodHandle, getter);
         invokeHandle(code.aload(RECORD_SLOT), getter);
     }
 
-    private MethodHandle findConstructor() {
+    /** Reads the field, because an overridden accessor need not return the constructor's value. */
+    static MethodHandle findGetter(Composite record, Component component) {
+        try {
+            Field field = record.type().getDeclaredField(component.name());
+            field.setAccessible(true);
+            return eraseTypes(MethodHandles.lookup().unreflectGetter(field));
+        } catch (ReflectiveOperationException exception) {
+            throw createAccessException(record, exception);
+        }
+    }
+
+    static MethodHandle findConstructor(Composite record) {
         Class<?>[] parameterTypes =
                 record.components().stream().map(Component::declaredType).toArray(Class<?>[]::new);
         try {
@@ -191,7 +194,7 @@ final class RecordCodecGenerator {
             constructor.setAccessible(true);
             return eraseTypes(MethodHandles.lookup().unreflectConstructor(constructor));
         } catch (ReflectiveOperationException exception) {
-            throw createAccessException(exception);
+            throw createAccessException(record, exception);
         }
     }
 
@@ -205,7 +208,8 @@ final class RecordCodecGenerator {
         constants.add(value);
     }
 
-    private IllegalArgumentException createAccessException(ReflectiveOperationException cause) {
+    private static IllegalArgumentException createAccessException(
+            Composite record, ReflectiveOperationException cause) {
         return new IllegalArgumentException("Cannot access " + record.type().getName(), cause);
     }
 

@@ -3,7 +3,6 @@ package io.spotline.execution.division;
 import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.task.TaskContext;
@@ -18,7 +17,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private final TaskContext task;
     private final RangeEnvironment environment;
     private final Codec<T> codec;
-    private final ByteWriter buffer = new ByteWriter();
+    private final ByteWriter buffer = ByteWriter.createExactWriter();
     private PartitionWriter file;
     private long firstPosition;
     private long recordCount;
@@ -26,7 +25,7 @@ public final class PieceOutput<T> extends Operator<T> {
     public PieceOutput(TaskContext task, RangeEnvironment environment, Class<T> type) {
         this.task = task;
         this.environment = environment;
-        codec = Codecs.getCodec(type);
+        codec = new PieceCodec<>(type);
         firstPosition = task.getTask().getRange().getFirst();
         file = openFile(task);
         task.registerResource(() -> file.close());

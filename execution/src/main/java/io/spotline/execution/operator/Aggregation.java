@@ -7,6 +7,7 @@ import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.codec.Copiers;
 import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Aggregation<K, T, P, R> {
     final KeyDefinition<K, T> key;
+    final Class<P> partialType;
     final Supplier<Codec<P>> getPartialCodec;
     // Null if the records are the partial values.
     private final @Nullable Function<? super T, ? extends P> createPartial;
@@ -29,11 +31,13 @@ public final class Aggregation<K, T, P, R> {
 
     private Aggregation(
             KeyDefinition<K, T> key,
+            Class<P> partialType,
             Supplier<Codec<P>> getPartialCodec,
             @Nullable Function<? super T, ? extends P> createPartial,
             Fold<P, ?> fold,
             @Nullable BiFunction<? super K, ? super P, ? extends R> createResult) {
         this.key = key;
+        this.partialType = partialType;
         this.getPartialCodec = getPartialCodec;
         this.createPartial = createPartial;
         this.fold = fold;
@@ -48,6 +52,7 @@ public final class Aggregation<K, T, P, R> {
             BiFunction<? super K, ? super A, ? extends R> createResult) {
         return new Aggregation<>(
                 key,
+                accumulatorType,
                 () -> Codecs.getCodec(accumulatorType),
                 createAccumulator,
                 new Fold.Merge<>(merge),
@@ -75,7 +80,7 @@ public final class Aggregation<K, T, P, R> {
                                 writer.writeVarint(Math.toIntExact(count)),
                         (ByteReader reader) -> (long) reader.readVarint());
         return new Aggregation<>(
-                key, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
+                key, Long.class, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
     }
 
     /** The records are their own keys, so the partial values are empty. */
@@ -83,6 +88,7 @@ public final class Aggregation<K, T, P, R> {
         Codec<Boolean> codec = Codecs.<Boolean>composeCodec((_, _) -> {}, _ -> true);
         return new Aggregation<>(
                 key,
+                Boolean.class,
                 () -> codec,
                 _ -> true,
                 new Fold.Merge<>((first, _) -> first),
@@ -91,7 +97,8 @@ public final class Aggregation<K, T, P, R> {
 
     private static <K, T> Aggregation<K, T, T, T> defineRecordFold(
             KeyDefinition<K, T> key, Fold<T, ?> fold) {
-        return new Aggregation<>(key, () -> Codecs.getCodec(key.recordType()), null, fold, null);
+        return new Aggregation<>(
+                key, key.recordType(), () -> Codecs.getCodec(key.recordType()), null, fold, null);
     }
 
     /** Returns the map side, which shuffles partial values; merge failures get {@code name}. */
@@ -109,7 +116,9 @@ public final class Aggregation<K, T, P, R> {
                 foldInput(
                         context,
                         KeyedInput.openInput(context, 0, key),
-                        createPartial,
+                        createPartial == null
+                                ? null
+                                : createPartial.andThen(Copiers.getCopier(partialType)),
                         fold,
                         output);
             }

@@ -18,16 +18,22 @@ public final class BroadcastOperators {
     public static <T, K, V, R> OperatorFactory<T, R> createLookup(
             KeyDefinition<K, V> tableKey, LookupFunction<T, K, V, R> function) {
         return (context, output) -> {
+            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
             Lookup<K, V> table =
                     new TableLookup<>(
-                            BroadcastTable.getTable(context, tableKey), new KeyEncoder<>(tableKey));
+                            BroadcastTable.getTable(context, tableKey, _ -> {}),
+                            new KeyEncoder<>(tableKey),
+                            emitter);
             return new Operator<>() {
                 @Override
                 public void emit(T record) {
+                    emitter.beginCall();
                     try {
-                        function.apply(record, table, output);
+                        function.apply(record, table, emitter);
                     } catch (Throwable cause) {
                         throw context.recordFailure(record, cause);
+                    } finally {
+                        emitter.endCall();
                     }
                 }
             };
@@ -43,34 +49,45 @@ public final class BroadcastOperators {
         return (context, output) ->
                 new Operator<>() {
                     private final BroadcastTable<V> table =
-                            BroadcastTable.getTable(context, lookup.tableKey());
+                            BroadcastTable.getTable(
+                                    context, lookup.tableKey(), this::checkDeclared);
+                    private final SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
                     private final boolean isPartitioned = context.hasPartitionedTable();
                     private final DeclaredKeys<T, K, V> declaredKeys = new DeclaredKeys<>(lookup);
                     private final Lookup<K, V> checkedTable =
                             new TableLookup<>(
-                                    this::findValues, new KeyEncoder<>(lookup.tableKey()));
+                                    this::findValues, new KeyEncoder<>(lookup.tableKey()), emitter);
                     private final Lookup<K, V> uncheckedTable =
-                            new TableLookup<>(table, new KeyEncoder<>(lookup.tableKey()));
+                            new TableLookup<>(table, new KeyEncoder<>(lookup.tableKey()), emitter);
                     private long recordCount;
 
                     @Override
                     public void emit(T record) {
+                        emitter.beginCall();
                         try {
                             if (++recordCount <= CHECKED_RECORD_COUNT || isPartitioned) {
                                 declaredKeys.setRecord(record);
-                                function.apply(record, checkedTable, output);
+                                function.apply(record, checkedTable, emitter);
                             } else {
-                                function.apply(record, uncheckedTable, output);
+                                function.apply(record, uncheckedTable, emitter);
                             }
                         } catch (Throwable cause) {
                             throw context.recordFailure(record, cause);
+                        } finally {
+                            emitter.endCall();
                         }
                     }
 
                     private List<V> findValues(EntryBuilder key) {
                         List<V> values = table.findValues(key);
-                        if ((values.isEmpty() || recordCount <= CHECKED_RECORD_COUNT)
-                                && !declaredKeys.containsKey(key)) {
+                        if (values.isEmpty() || recordCount <= CHECKED_RECORD_COUNT) {
+                            checkDeclared(key);
+                        }
+                        return values;
+                    }
+
+                    private void checkDeclared(EntryBuilder key) {
+                        if (!declaredKeys.containsKey(key)) {
                             // Recorded first, so that the task fails even if the function catches
                             // it.
                             throw context.recordFailure(
@@ -78,7 +95,6 @@ public final class BroadcastOperators {
                                     new IllegalArgumentException(
                                             "The function looked up a key that emitKeys does not emit for the record"));
                         }
-                        return values;
                     }
                 };
     }
@@ -90,7 +106,7 @@ public final class BroadcastOperators {
         BiFunction<? super T, ? super U, ? extends R> joinPair = join.joinPair();
         Function<? super T, ? extends R> mapUnmatched = join.mapUnmatched();
         return (context, output) -> {
-            BroadcastTable<U> table = BroadcastTable.getTable(context, tableKey);
+            BroadcastTable<U> table = BroadcastTable.getTable(context, tableKey, _ -> {});
             KeyEncoder<K, T> keyEncoder = new KeyEncoder<>(leftKey);
             return new Operator<>() {
                 @Override
@@ -112,16 +128,31 @@ public final class BroadcastOperators {
         };
     }
 
-    private record TableLookup<K, V>(BroadcastTable<V> table, KeyEncoder<K, V> keyEncoder)
+    /**
+     * A function's threads share {@code keyEncoder}, so the lock of its {@code emitter} guards
+     * that.
+     */
+    private record TableLookup<K, V>(
+            BroadcastTable<V> table, KeyEncoder<K, V> keyEncoder, SerialEmitter<?> emitter)
             implements Lookup<K, V> {
         @Override
         public List<V> getAll(K key) {
-            return table.findValues(keyEncoder.encodeKey(key));
+            boolean isBiased = emitter.acquireLock();
+            try {
+                return table.findValues(keyEncoder.encodeKey(key));
+            } finally {
+                emitter.releaseLock(isBiased);
+            }
         }
 
         @Override
         public List<V> getAll(long key) {
-            return table.findValues(keyEncoder.encodeLongKey(key));
+            boolean isBiased = emitter.acquireLock();
+            try {
+                return table.findValues(keyEncoder.encodeLongKey(key));
+            } finally {
+                emitter.releaseLock(isBiased);
+            }
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryGroup;
+import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.shuffle.KeyTable;
 import io.spotline.execution.task.TaskContext;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The values of a table by key. Immutable, so a worker's tasks can share a broadcast one. */
@@ -31,21 +34,80 @@ interface BroadcastTable<V> {
     /**
      * Returns the table of the step's side input. A broadcast is on the heap if it fits half the
      * memory budget, and the rows of one task if they fit an eighth.
+     *
+     * @param checkUnrequestedKey can name a more specific cause before the task fails for a key
+     *     that it did not request
      */
-    @SuppressWarnings("MustBeClosedChecker") // The task closes the arena.
-    static <K, V> BroadcastTable<V> getTable(OperatorContext context, KeyDefinition<K, V> key) {
+    static <K, V> BroadcastTable<V> getTable(
+            OperatorContext context,
+            KeyDefinition<K, V> key,
+            Consumer<EntryBuilder> checkUnrequestedKey) {
         TaskContext task = context.task();
-        long budgetBytes = task.getEnvironment().getMemoryBudgetBytes();
+        Codec<V> codec = Codecs.getCodec(key.recordType());
+        KeyEncoder<K, V> keyEncoder = new KeyEncoder<>(key);
+        Function<V, EntryBuilder> encodeRow = row -> keyEncoder.encodeEntry(row, codec);
         if (!context.hasPartitionedTable()) {
+            long maxHeapBytes = task.getEnvironment().getMemoryBudgetBytes() / 2;
             return context.getSharedTable(
-                            key, () -> buildTable(context, key, budgetBytes / 2, Arena::ofAuto))
+                            key,
+                            () ->
+                                    buildTable(
+                                            context,
+                                            key.getLayout(),
+                                            codec,
+                                            encodeRow,
+                                            maxHeapBytes,
+                                            Arena::ofAuto))
                     .openView(task);
         }
+        if (!ResponseCodec.isUsedBy(task)) {
+            return buildTaskTable(context, key.getLayout(), codec, encodeRow);
+        }
+        ResponseCodec<K, V> responseCodec = new ResponseCodec<>(key);
+        BroadcastTable<Object> responses =
+                buildTaskTable(
+                        context,
+                        key.getLayout(),
+                        responseCodec,
+                        response -> responseCodec.encodeEntry(keyEncoder, response));
+        return entry -> {
+            List<Object> values = responses.findValues(entry);
+            if (values.isEmpty()) {
+                checkUnrequestedKey.accept(entry);
+                throw context.recordFailure(
+                        null,
+                        new IllegalStateException(
+                                "The lookup needs a key that its stage '(requests)' did not request from the partitioned table,"
+                                        + " so the operators before the lookup gave other records when that stage repeated them."
+                                        + " Make them deterministic, or store their records with repartition() before the lookup"));
+            }
+            return selectRows(values);
+        };
+    }
+
+    @SuppressWarnings("unchecked") // The responses of a key are one AbsentKey, or rows.
+    private static <V> List<V> selectRows(List<Object> responses) {
+        if (responses.size() > 1) {
+            return (List<V>) responses;
+        }
+        Object response = responses.getFirst();
+        return response instanceof ResponseCodec.AbsentKey ? List.of() : List.of((V) response);
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The task closes the arena.
+    private static <V> BroadcastTable<V> buildTaskTable(
+            OperatorContext context,
+            EntryLayout layout,
+            Codec<V> codec,
+            Function<V, EntryBuilder> encodeEntry) {
+        TaskContext task = context.task();
         return buildTable(
                         new OperatorContext(
                                 task, context.name(), context.sideInputIndex() + 1, null),
-                        key,
-                        budgetBytes / 8,
+                        layout,
+                        codec,
+                        encodeEntry,
+                        task.getEnvironment().getMemoryBudgetBytes() / 8,
                         () -> {
                             Arena arena = Arena.ofShared();
                             task.registerResource(arena::close);
@@ -54,21 +116,21 @@ interface BroadcastTable<V> {
                 .openView(task);
     }
 
-    private static <K, V> Shared<V> buildTable(
+    private static <V> Shared<V> buildTable(
             OperatorContext context,
-            KeyDefinition<K, V> key,
+            EntryLayout layout,
+            Codec<V> codec,
+            Function<V, EntryBuilder> encodeEntry,
             long maxHeapBytes,
             Supplier<Arena> createArena) {
-        Codec<V> codec = Codecs.getCodec(key.recordType());
-        KeyEncoder<K, V> keyEncoder = new KeyEncoder<>(key);
-        EntrySorter sorter = new EntrySorter(context.task(), key.getLayout());
+        EntrySorter sorter = new EntrySorter(context.task(), layout);
         long[] heapBytes = {0};
         RecordCollector.readSideInput(
                 context,
                 codec,
                 record -> {
                     try {
-                        EntryBuilder entry = keyEncoder.encodeEntry(record, codec);
+                        EntryBuilder entry = encodeEntry.apply(record);
                         heapBytes[0] += 2L * entry.getEntryLength() + RECORD_OVERHEAD_BYTES;
                         sorter.addEntry(entry);
                     } catch (Throwable cause) {
@@ -77,14 +139,14 @@ interface BroadcastTable<V> {
                 });
         sorter.sortEntries();
         if (heapBytes[0] <= maxHeapBytes) {
-            BroadcastTable<V> table = buildHeapTable(sorter, keyEncoder.getEntry(), codec);
+            BroadcastTable<V> table = buildHeapTable(sorter, new EntryBuilder(layout), codec);
             return _ -> table;
         }
         try {
             return new MappedTable<>(
                     context.task().createScratchFile(),
                     context.task().createScratchFile(),
-                    key.getLayout(),
+                    layout,
                     sorter,
                     codec,
                     createArena.get());

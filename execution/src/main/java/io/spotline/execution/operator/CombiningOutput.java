@@ -2,10 +2,12 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.Emitter;
 import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Copiers;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.KeyTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Folds the values of each key in a table before the shuffle, and bypasses the table for a while
@@ -15,8 +17,13 @@ import java.util.List;
  */
 final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private static final int MAX_KEY_COUNT = (1 << 15) - 1;
-    // The encoded size of the input between flushes, which bounds the size of the accumulators.
+    // The encoded size of the input between flushes.
     private static final int MAX_INPUT_BYTES = 16 << 20;
+    // The estimated encoded size of all accumulators, which a merge can make larger than its input.
+    private static final int MAX_ACCUMULATOR_BYTES = 2 * MAX_INPUT_BYTES;
+    private static final int MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT = 3;
+    private static final int ACCUMULATOR_SAMPLE_STRIDE = 7919;
+    private static final double ACCUMULATOR_SAMPLE_WEIGHT = 1.0 / 8;
     private static final int MAX_SIZE_SAMPLE_INTERVAL = 64;
     private static final int SIZE_SAMPLE_BYTES = 64 << 10;
     private static final int PROBE_RECORD_COUNT = 4096;
@@ -29,12 +36,17 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private final KeyEncoder<K, T> keyEncoder;
     private final EntryBuilder entry;
     private final Codec<P> partialCodec;
+    private final UnaryOperator<P> partialCopier;
     private final Emitter<P> appendPartial = this::appendPartial;
     private final KeyTable keys = new KeyTable();
     private final List<A> accumulators = new ArrayList<>();
     private int recordCount;
     private long inputBytes;
     private int recordsUntilSizeSample;
+    private final boolean limitsAccumulators;
+    private int sampledIndex;
+    private int checksUntilAccumulatorSample;
+    private double meanAccumulatorBytes;
     private int remainingBypassCount;
     private int nextBypassCount = MIN_BYPASS_RECORD_COUNT;
 
@@ -47,9 +59,14 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         this.aggregationName = aggregationName;
         this.aggregation = aggregation;
         this.fold = fold;
+        this.limitsAccumulators =
+                fold instanceof Fold.Merge
+                        && context.task().getPlanVersion()
+                                >= MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT;
         this.keyEncoder = new KeyEncoder<>(aggregation.key);
         this.entry = keyEncoder.getEntry();
         this.partialCodec = aggregation.getPartialCodec.get();
+        this.partialCopier = Copiers.getCopier(aggregation.partialType);
     }
 
     @Override
@@ -66,7 +83,8 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 remainingBypassCount--;
                 appendPartial(partial);
             } else {
-                combinePartial(partial);
+                // The table retains the value, and its producer may reuse it.
+                combinePartial(partialCopier.apply(partial));
             }
         } catch (Throwable cause) {
             throw context.task().recordOperatorFailure(aggregationName, record, cause);
@@ -106,10 +124,16 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             recordsUntilSizeSample =
                     Math.clamp(SIZE_SAMPLE_BYTES / length, 1, MAX_SIZE_SAMPLE_INTERVAL);
             inputBytes += (long) length * recordsUntilSizeSample;
+            if (limitsAccumulators && --checksUntilAccumulatorSample <= 0) {
+                sampleAccumulator();
+            }
             context.task().checkCancellation();
         }
         int keyCount = accumulators.size();
-        boolean isFull = keyCount == MAX_KEY_COUNT || inputBytes > MAX_INPUT_BYTES;
+        boolean isFull =
+                keyCount == MAX_KEY_COUNT
+                        || inputBytes > MAX_INPUT_BYTES
+                        || meanAccumulatorBytes * keyCount > MAX_ACCUMULATOR_BYTES;
         // With under 3% of repeats in the probe, even a full table would remove few records.
         boolean isIneffective =
                 isFull
@@ -126,6 +150,17 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         }
     }
 
+    /** Samples all keys equally often, and large accumulators at longer intervals. */
+    private void sampleAccumulator() {
+        sampledIndex = (sampledIndex + ACCUMULATOR_SAMPLE_STRIDE) % MAX_KEY_COUNT;
+        fold.emitValues(
+                accumulators.get(sampledIndex % accumulators.size()),
+                value -> entry.finishEntry(partialCodec, value));
+        int length = entry.getEntryLength();
+        meanAccumulatorBytes += ACCUMULATOR_SAMPLE_WEIGHT * (length - meanAccumulatorBytes);
+        checksUntilAccumulatorSample = length / SIZE_SAMPLE_BYTES;
+    }
+
     private void flushTable() {
         for (int index = 0; index < accumulators.size(); index++) {
             keys.loadKey(index, entry);
@@ -135,6 +170,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         accumulators.clear();
         recordCount = 0;
         inputBytes = 0;
+        meanAccumulatorBytes = 0;
     }
 
     private void appendPartial(P partial) {

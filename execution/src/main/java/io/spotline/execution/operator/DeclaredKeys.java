@@ -45,7 +45,7 @@ final class DeclaredKeys<T, K, V> {
         return keys.findKey(key) >= 0;
     }
 
-    private void addKey(K key) {
+    private synchronized void addKey(K key) {
         EntryBuilder entry = keyEncoder.encodeKey(KeyDefinition.requireKey(key));
         int findResult = keys.findKey(entry);
         if (findResult < 0) {

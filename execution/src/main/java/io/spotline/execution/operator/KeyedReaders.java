@@ -23,12 +23,16 @@ public final class KeyedReaders {
             KeyDefinition<K, T> key, GroupFunction<K, T, R> function) {
         return (context, output) -> {
             KeyedInput<K, T> input = KeyedInput.openInput(context, 0, key);
+            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
             while (input.nextKey(context.gate())) {
                 K groupKey = input.decodeKey();
+                emitter.beginCall();
                 try {
-                    function.apply(groupKey, input.getValues(), output);
+                    function.apply(groupKey, input.getValues(), emitter);
                 } catch (Throwable cause) {
                     throw context.recordFailure(new WithKey(groupKey), cause);
+                } finally {
+                    emitter.endCall();
                 }
             }
         };
@@ -42,16 +46,20 @@ public final class KeyedReaders {
             KeyedInput<K, T> left = KeyedInput.openInput(context, 0, leftKey);
             KeyedInput<K, U> right = KeyedInput.openInput(context, 1, rightKey);
             KeyMerger keys = new KeyMerger(left, right, context.gate());
+            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
             while (keys.nextKey()) {
                 K groupKey = keys.isInLeft() ? left.decodeKey() : right.decodeKey();
+                emitter.beginCall();
                 try {
                     function.apply(
                             groupKey,
                             keys.isInLeft() ? left.getValues() : List.of(),
                             keys.isInRight() ? right.getValues() : List.of(),
-                            output);
+                            emitter);
                 } catch (Throwable cause) {
                     throw context.recordFailure(new WithKey(groupKey), cause);
+                } finally {
+                    emitter.endCall();
                 }
             }
         };

@@ -2,11 +2,13 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.PartitionProcessor;
+import io.spotline.execution.codec.Copiers;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The operators that need only the records of their own task. */
 public final class NarrowOperators {
@@ -46,36 +48,52 @@ public final class NarrowOperators {
     public static <T, R> OperatorFactory<T, R> createFlatMap(FlatMapFunction<T, R> function) {
         return (context, output) ->
                 new Operator<>() {
+                    private final SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
+
                     @Override
                     public void emit(T record) {
+                        emitter.beginCall();
                         try {
-                            function.apply(record, output);
+                            function.apply(record, emitter);
                         } catch (Throwable cause) {
                             throw context.recordFailure(record, cause);
+                        } finally {
+                            emitter.endCall();
                         }
                     }
                 };
     }
 
+    /** The processor may retain its records, so it receives copies of mutable ones. */
     public static <T, R> OperatorFactory<T, R> createMapPartitions(
-            IntFunction<PartitionProcessor<T, R>> createProcessor) {
+            Class<T> inputType, IntFunction<PartitionProcessor<T, R>> createProcessor) {
         return (context, output) -> {
             PartitionProcessor<T, R> processor =
                     createProcessor.apply(context.task().getPartitionIndex());
+            UnaryOperator<T> copier = Copiers.getCopier(inputType);
+            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
             return new Operator<>() {
                 @Override
                 public void emit(T record) {
                     context.task().recordActivity();
+                    emitter.beginCall();
                     try {
-                        processor.process(record, output);
+                        processor.process(copier.apply(record), emitter);
                     } catch (Throwable cause) {
                         throw context.recordFailure(record, cause);
+                    } finally {
+                        emitter.endCall();
                     }
                 }
 
                 @Override
                 public void finishInput() {
-                    processor.finish(output);
+                    emitter.beginCall();
+                    try {
+                        processor.finish(emitter);
+                    } finally {
+                        emitter.endCall();
+                    }
                 }
             };
         };

@@ -5,6 +5,7 @@ import io.spotline.api.FlatMapFunction;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.codec.Encoder;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.KeyTable;
@@ -12,6 +13,7 @@ import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The steps that give each task of a lookup only the rows of its own keys, as a semi-join. The
@@ -26,7 +28,7 @@ public record PartitionedLookup<T, K, V>(
     private static final int MAX_RECENT_KEY_COUNT = 1 << 16;
     private static final int MAX_RECENT_KEY_BYTES = 4 << 20;
 
-    /** An encoded row of the table, for one task of the lookup. */
+    /** A response in the encoding of {@link ResponseCodec}, for one task of the lookup. */
     public record Response(int taskIndex, byte[] row) {}
 
     /**
@@ -53,7 +55,7 @@ public record PartitionedLookup<T, K, V>(
                         }
                     }
 
-                    private void requestKey(K key) {
+                    private synchronized void requestKey(K key) {
                         EntryBuilder entry = keyEncoder.encodeKey(KeyDefinition.requireKey(key));
                         int findResult = recentKeys.findKey(entry);
                         if (findResult >= 0) {
@@ -82,22 +84,37 @@ public record PartitionedLookup<T, K, V>(
             KeyedInput<K, Integer> requests =
                     new KeyedInput<>(context, 0, getRequestKey(), Codecs.getCodec(Integer.class));
             KeyedInput<K, V> rows = KeyedInput.openInput(context, 1, tableKey);
-            Codec<V> codec = Codecs.getCodec(tableKey.recordType());
+            boolean reportsAbsentKeys = ResponseCodec.isUsedBy(context.task());
+            Codec<V> rowCodec = Codecs.getCodec(tableKey.recordType());
+            Encoder<Object> encoder =
+                    reportsAbsentKeys
+                            ? new ResponseCodec<>(tableKey)
+                            : (writer, row) ->
+                                    rowCodec.encode(writer, tableKey.recordType().cast(row));
             ByteWriter writer = new ByteWriter();
             int[] taskIndexes = new int[countRequestTasks(context)];
+            ObjIntConsumer<Object> emitResponse =
+                    (response, taskCount) -> {
+                        writer.setPosition(0);
+                        encoder.encode(writer, response);
+                        byte[] encoding = Arrays.copyOf(writer.getBuffer(), writer.getPosition());
+                        for (int index = 0; index < taskCount; index++) {
+                            output.emit(new Response(taskIndexes[index], encoding));
+                        }
+                    };
             KeyMerger keys = new KeyMerger(requests, rows, context.gate());
             while (keys.nextKey()) {
-                if (!keys.isInLeft() || !keys.isInRight()) {
+                if (!keys.isInLeft()) {
                     continue;
                 }
                 int taskCount = readDistinctIndexes(requests, taskIndexes);
-                while (rows.nextValue()) {
-                    writer.setPosition(0);
-                    codec.encode(writer, rows.decodeValue());
-                    byte[] row = Arrays.copyOf(writer.getBuffer(), writer.getPosition());
-                    for (int index = 0; index < taskCount; index++) {
-                        output.emit(new Response(taskIndexes[index], row));
+                if (keys.isInRight()) {
+                    while (rows.nextValue()) {
+                        emitResponse.accept(rows.decodeValue(), taskCount);
                     }
+                } else if (reportsAbsentKeys) {
+                    emitResponse.accept(
+                            new ResponseCodec.AbsentKey(requests.decodeKey()), taskCount);
                 }
             }
         };

@@ -37,8 +37,7 @@ public final class StageReaders {
     private StageReaders() {}
 
     public static <T> StageReader<T> createFileReader(InputFormat<T> format) {
-        StageReader<T> reader =
-                (context, output) -> readSplits(context.task(), format, _ -> output);
+        StageReader<T> reader = (context, output) -> readSplits(context, format, _ -> output);
         return isBuiltIn(format) ? reader : new JobCodeReader<>(reader);
     }
 
@@ -47,7 +46,7 @@ public final class StageReaders {
         return new JobCodeReader<>(
                 (context, output) ->
                         readSplits(
-                                context.task(),
+                                context,
                                 format,
                                 fileName ->
                                         NarrowOperators.createFlatMap(
@@ -138,7 +137,10 @@ public final class StageReaders {
     }
 
     private static <T> void readSplits(
-            TaskContext task, InputFormat<T> format, Function<String, Emitter<T>> createOutput) {
+            OperatorContext context,
+            InputFormat<T> format,
+            Function<String, Emitter<T>> createOutput) {
+        TaskContext task = context.task();
         InputSplit firstObject =
                 task.getTask().hasFirstObject() ? task.getTask().getFirstObject() : null;
         for (InputSplit split : task.getTask().getSplitsList()) {
@@ -147,12 +149,17 @@ public final class StageReaders {
             }
             task.checkCancellation();
             task.setSourceUri(split.getUri());
-            Emitter<T> output = createOutput.apply(SourceReader.getFileName(split));
+            SerialEmitter<T> output =
+                    new SerialEmitter<>(
+                            context, createOutput.apply(SourceReader.getFileName(split)));
+            output.beginCall();
             try {
                 SourceReader.readSplit(split, firstObject, format, task.getEnvironment(), output);
             } catch (IOException exception) {
                 task.checkCancellation();
                 throw task.recordIoFailure(exception);
+            } finally {
+                output.endCall();
             }
         }
     }

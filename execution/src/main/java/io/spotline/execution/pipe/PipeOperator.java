@@ -5,6 +5,7 @@ import io.spotline.api.InputFormat;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.operator.SerialEmitter;
 import io.spotline.execution.sink.Utf8;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.ChecksummedFile;
@@ -29,7 +30,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
     private final CommandLocale locale;
     private final Function<? super T, String> formatRecord;
     private final InputFormat<R> outputFormat;
-    private final Operator<R> output;
+    private final SerialEmitter<R> output;
     private @Nullable Batch batch;
     private long batchBytes;
     private long batchCount;
@@ -49,7 +50,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
         this.locale = locale;
         this.formatRecord = formatRecord;
         this.outputFormat = outputFormat;
-        this.output = output;
+        this.output = new SerialEmitter<>(context, output);
         context.task().registerResource(this::killCommand);
     }
 
@@ -141,7 +142,12 @@ public final class PipeOperator<T, R> extends Operator<T> {
         verifySideFiles();
         batch = null;
         String description = "output of command " + command.arguments().getFirst();
-        SourceReader.readFile(finishedBatch.outputFile(), description, outputFormat, output);
+        output.beginCall();
+        try {
+            SourceReader.readFile(finishedBatch.outputFile(), description, outputFormat, output);
+        } finally {
+            output.endCall();
+        }
         Files.delete(finishedBatch.outputFile().getPath());
     }
 

@@ -99,7 +99,7 @@ final class GraphDataset<T> implements Dataset<T> {
                         "mapPartitions",
                         Operation.State.PER_PARTITION,
                         resultType,
-                        NarrowOperators.createMapPartitions(createProcessor))
+                        NarrowOperators.createMapPartitions(type, createProcessor))
                 .addFunctions(createProcessor);
     }
 

@@ -11,6 +11,7 @@ import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
@@ -70,6 +71,7 @@ public final class PlannedJob implements LoadedJob {
                     StageGraph.newBuilder()
                             .addAllStages(stages.stream().map(PlannedStage::stage).toList())
                             .setFingerprint(graph.computeFingerprint())
+                            .setPlanVersion(Releases.PROTOCOL_VERSION)
                             .setFormatVersion(graph.formatVersion.number)
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
@@ -88,6 +90,7 @@ public final class PlannedJob implements LoadedJob {
                                     graph.listOperatorFunctions(),
                                     start.getGraph().getCapturedState());
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
+                    stageGraph.setPlanVersion(start.getGraph().getPlanVersion());
                 }
             }
             return new PlannedJob(
@@ -212,6 +215,7 @@ public final class PlannedJob implements LoadedJob {
         TaskContext context =
                 new TaskContext(
                         stages.get(task.getKey().getStageIndex()).stage(),
+                        stageGraph.getPlanVersion(),
                         task,
                         environment,
                         broadcastCache);

@@ -1,8 +1,8 @@
 package io.spotline.execution.plan;
 
 import io.spotline.execution.RangeEnvironment;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.division.OrdinalGate;
+import io.spotline.execution.division.PieceCodec;
 import io.spotline.execution.division.PieceOutput;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
@@ -84,7 +84,7 @@ record PlannedStage(
             chain.links.getLast().operator.releaseMemory();
             StageReaders.readSegments(
                     task.openPieces(range),
-                    Codecs.getCodec(cutType),
+                    new PieceCodec<>(cutType),
                     null,
                     chain.links.getFirst().operator);
         }

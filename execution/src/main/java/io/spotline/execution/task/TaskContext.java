@@ -33,6 +33,7 @@ public final class TaskContext {
     private static final int MAX_STACK_TRACE_LENGTH = 32_000;
 
     private final Stage stage;
+    private final int planVersion;
     private final TaskSpec task;
     private final TaskEnvironment environment;
     private final BroadcastCache broadcastCache;
@@ -40,14 +41,17 @@ public final class TaskContext {
     private final Deque<Closeable> resources = new ArrayDeque<>();
     private @Nullable String sourceUri;
     private long positionCount;
-    private @Nullable TaskAbortException firstFailure;
+    // Threads that a function starts can record a failure too.
+    private volatile @Nullable TaskAbortException firstFailure;
 
     public TaskContext(
             Stage stage,
+            int planVersion,
             TaskSpec task,
             TaskEnvironment environment,
             BroadcastCache broadcastCache) {
         this.stage = stage;
+        this.planVersion = planVersion;
         this.task = task;
         this.environment = environment;
         this.broadcastCache = broadcastCache;
@@ -56,6 +60,11 @@ public final class TaskContext {
 
     public Stage getStage() {
         return stage;
+    }
+
+    /** See {@code StageGraph.plan_version}. */
+    public int getPlanVersion() {
+        return planVersion;
     }
 
     public TaskSpec getTask() {
@@ -228,7 +237,7 @@ public final class TaskContext {
     }
 
     /** Records a failure and returns the exception to throw, which is that of the first failure. */
-    public TaskAbortException recordFailure(
+    public synchronized TaskAbortException recordFailure(
             FailureKind kind, Failure.Builder failure, @Nullable Throwable cause) {
         if (firstFailure == null) {
             failure.setStageName(stage.getName());

@@ -13,6 +13,7 @@ import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskSpec;
@@ -106,6 +107,7 @@ class MappedTableTest {
                                         });
         return new TaskContext(
                 Stage.getDefaultInstance(),
+                Releases.PROTOCOL_VERSION,
                 TaskSpec.getDefaultInstance(),
                 environment,
                 new BroadcastCache());

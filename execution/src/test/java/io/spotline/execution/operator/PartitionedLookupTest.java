@@ -17,6 +17,7 @@ import io.spotline.api.Pipeline;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs.Result;
 import io.spotline.execution.operator.OperatorFixtures.KeyKind;
 import io.spotline.execution.operator.OperatorFixtures.Row;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -155,6 +157,50 @@ class PartitionedLookupTest {
                 .hasMessageContaining("emitKeys does not emit");
         assertThatThrownBy(() -> runJob(limitBroadcast(createUndeclaredJob(900), 0), LARGE_BUDGET))
                 .hasMessageContaining("emitKeys does not emit");
+    }
+
+    @Test
+    void failsOnAKeyThatTheRepeatedOperatorsDidNotRequest() {
+        for (boolean isJoin : List.of(true, false)) {
+            AtomicLong callCount = new AtomicLong();
+            Job job =
+                    pipeline -> {
+                        KeyedDataset<Long, Long> table =
+                                pipeline.range(1000).keyByLong(number -> number);
+                        // The stage of the requests sees the even numbers, and that of the lookup
+                        // the odd ones.
+                        Dataset<Long> numbers =
+                                pipeline.range(1000)
+                                        .filter(
+                                                number ->
+                                                        number % 2
+                                                                == callCount.getAndIncrement()
+                                                                        / 1000
+                                                                        % 2);
+                        Dataset<String> matches =
+                                isJoin
+                                        ? numbers.keyByLong(number -> number)
+                                                .leftJoin(
+                                                        table.broadcast(),
+                                                        String.class,
+                                                        (_, match) -> "" + match)
+                                        : numbers.flatMapWithLookup(
+                                                table,
+                                                (number, keys) -> keys.emit(number),
+                                                String.class,
+                                                (number, lookup, output) ->
+                                                        output.emit("" + lookup.getFirst(number)));
+                        matches.named("annotate").writeText("matches", match -> match);
+                    };
+
+            assertThatThrownBy(() -> runJob(limitBroadcast(job, 0), LARGE_BUDGET))
+                    .hasMessageContaining("did not request")
+                    .isInstanceOfSatisfying(
+                            TaskFailedException.class,
+                            failure ->
+                                    assertThat(failure.getFailure().getOperatorName())
+                                            .isEqualTo("annotate"));
+        }
     }
 
     @Test

@@ -1,0 +1,122 @@
+package io.spotline.execution.codec;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/**
+ * Creates functions that copy the arrays and lists of a value, for operators that retain a record
+ * whose producer may modify it after emitting it. Immutable parts are shared, and null stays null.
+ */
+public final class Copiers {
+    private static final ClassValue<UnaryOperator<Object>> COPIERS =
+            new ClassValue<>() {
+                @Override
+                protected UnaryOperator<Object> computeValue(Class<?> type) {
+                    return createCopier(DataType.analyzeType(type));
+                }
+            };
+
+    private Copiers() {}
+
+    @SuppressWarnings("unchecked")
+    public static <T> UnaryOperator<T> getCopier(Class<T> type) {
+        return (UnaryOperator<T>) COPIERS.get(type);
+    }
+
+    private static boolean isMutable(DataType dataType) {
+        return switch (dataType) {
+            case DataType.Primitive _, DataType.Text _, DataType.Enumeration _ -> false;
+            case DataType.PrimitiveArray _, DataType.Sequence _ -> true;
+            case DataType.Composite record ->
+                    record.components().stream().anyMatch(component -> isMutable(component.type()));
+        };
+    }
+
+    private static UnaryOperator<Object> createCopier(DataType dataType) {
+        return isMutable(dataType)
+                ? new HandleCopier(createHandle(dataType))
+                : UnaryOperator.identity();
+    }
+
+    /** Returns a handle from Object to Object for the mutable {@code dataType}. */
+    private static MethodHandle createHandle(DataType dataType) {
+        try {
+            MethodHandles.Lookup lookup = MethodHandles.lookup();
+            MethodHandle copy =
+                    switch (dataType) {
+                        case DataType.PrimitiveArray(Class<?> type) ->
+                                lookup.findVirtual(
+                                        type.arrayType(), "clone", methodType(Object.class));
+                        case DataType.Sequence(DataType element) ->
+                                lookup.findVirtual(
+                                                ListCopier.class,
+                                                "copyList",
+                                                methodType(List.class, List.class))
+                                        .bindTo(new ListCopier(createCopier(element)));
+                        case DataType.Composite record -> createRecordHandle(record);
+                        default ->
+                                throw new IllegalArgumentException(
+                                        "dataType=" + dataType + " is immutable");
+                    };
+            return MethodHandles.guardWithTest(
+                    lookup.findStatic(
+                            Objects.class, "isNull", methodType(boolean.class, Object.class)),
+                    MethodHandles.identity(Object.class),
+                    copy.asType(copy.type().erase()));
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException("Cannot copy " + dataType.describeType(), exception);
+        }
+    }
+
+    private static MethodHandle createRecordHandle(DataType.Composite record) {
+        MethodHandle[] getters =
+                record.components().stream()
+                        .map(
+                                component -> {
+                                    MethodHandle getter =
+                                            RecordCodecGenerator.findGetter(record, component);
+                                    return isMutable(component.type())
+                                            ? MethodHandles.filterReturnValue(
+                                                    getter, createHandle(component.type()))
+                                            : getter;
+                                })
+                        .toArray(MethodHandle[]::new);
+        return MethodHandles.permuteArguments(
+                MethodHandles.filterArguments(
+                        RecordCodecGenerator.findConstructor(record), 0, getters),
+                methodType(Object.class, Object.class),
+                new int[getters.length]);
+    }
+
+    private record HandleCopier(MethodHandle handle) implements UnaryOperator<Object> {
+        @Override
+        public Object apply(Object value) {
+            try {
+                return (Object) handle.invokeExact(value);
+            } catch (RuntimeException | Error exception) {
+                throw exception;
+            } catch (Throwable exception) {
+                throw new UndeclaredThrowableException(exception);
+            }
+        }
+    }
+
+    private record ListCopier(UnaryOperator<Object> elementCopier) {
+        @SuppressWarnings("UnusedMethod") // Called through a method handle.
+        List<Object> copyList(List<Object> elements) {
+            if (!ListClasses.isReplaceable(elements)) {
+                return elements;
+            }
+            List<Object> copy = new ArrayList<>(elements);
+            copy.replaceAll(elementCopier);
+            return copy;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.spotline.execution.operator;
+
+import io.spotline.api.Emitter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The emitter that job code receives. Operators are single-threaded, so it admits one thread at a
+ * time, and only between {@link #beginCall} and {@link #endCall}.
+ *
+ * <p>Its lock is biased: the function's caller needs no atomic instruction until another thread
+ * emits. See journal/repeated-execution.md.
+ */
+public final class SerialEmitter<T> implements Emitter<T> {
+    private static final long REVOCATION_POLL_NANOS = 50_000;
+    private static final VarHandle IS_IN_CALL = findFlag("isInCall");
+    private static final VarHandle IS_HELD_BY_CALLER = findFlag("isHeldByCaller");
+
+    private final OperatorContext context;
+    private final Emitter<T> output;
+    private final ReentrantLock sharedLock = new ReentrantLock();
+    private Thread caller = Thread.currentThread();
+
+    /** Whether the bias is revoked, after which all threads take {@link #sharedLock}. */
+    private volatile boolean isShared;
+
+    @SuppressWarnings("UnusedVariable") // Accessed through IS_IN_CALL.
+    private boolean isInCall;
+
+    @SuppressWarnings("UnusedVariable") // Accessed through IS_HELD_BY_CALLER.
+    private boolean isHeldByCaller;
+
+    public SerialEmitter(OperatorContext context, Emitter<T> output) {
+        this.context = context;
+        this.output = output;
+    }
+
+    /** Call before job code receives this emitter. */
+    @SuppressWarnings("ReferenceEquality")
+    public void beginCall() {
+        // The comparison avoids a garbage collector barrier for each record.
+        if (caller != Thread.currentThread()) {
+            caller = Thread.currentThread();
+        }
+        IS_IN_CALL.setRelease(this, true);
+    }
+
+    /** Call when the job code has returned or thrown. Waits for another thread's current record. */
+    @SuppressWarnings("LockNotBeforeTry")
+    public void endCall() {
+        IS_IN_CALL.setOpaque(this, false);
+        if (isShared) {
+            sharedLock.lock();
+            sharedLock.unlock();
+        }
+    }
+
+    @Override
+    public void emit(T record) {
+        boolean isBiased = acquireLock();
+        try {
+            output.emit(record);
+        } finally {
+            releaseLock(isBiased);
+        }
+    }
+
+    /** Returns the argument for {@link #releaseLock}. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean acquireLock() {
+        if (caller == Thread.currentThread()) {
+            IS_HELD_BY_CALLER.setOpaque(this, true);
+            if (!isShared && isInCall) {
+                return true;
+            }
+            IS_HELD_BY_CALLER.setRelease(this, false);
+        }
+        acquireSharedLock();
+        return false;
+    }
+
+    void releaseLock(boolean isBiased) {
+        if (isBiased) {
+            IS_HELD_BY_CALLER.setRelease(this, false);
+        } else {
+            sharedLock.unlock();
+        }
+    }
+
+    @SuppressWarnings({"LockNotBeforeTry", "ReturnValueIgnored"})
+    private void acquireSharedLock() {
+        sharedLock.lock();
+        if (!isShared) {
+            isShared = true;
+            // The JVM suspends the caller for this, which is the fence that the caller omits: its
+            // earlier stores are visible afterwards, and its later loads see isShared.
+            caller.getStackTrace();
+            while ((boolean) IS_HELD_BY_CALLER.getAcquire(this)) {
+                LockSupport.parkNanos(REVOCATION_POLL_NANOS);
+            }
+        }
+        if (!(boolean) IS_IN_CALL.getAcquire(this)) {
+            sharedLock.unlock();
+            throw context.recordFailure(
+                    null,
+                    new IllegalStateException(
+                            "Thread '%s' used an Emitter or a Lookup after the call that received it had returned; wait for all threads before returning"
+                                    .formatted(Thread.currentThread().getName())));
+        }
+    }
+
+    private static VarHandle findFlag(String fieldName) {
+        try {
+            return MethodHandles.lookup()
+                    .findVarHandle(SerialEmitter.class, fieldName, boolean.class);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError(fieldName, exception);
+        }
+    }
+}
