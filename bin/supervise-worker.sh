@@ -6,21 +6,22 @@
 # second longer than the last, up to stable_run_seconds.
 undelayed_restart_count=5
 stable_run_seconds=10
+# The leader has asked for the next JVM, so this is no crash loop.
+undelayed_restart_status=75
 
-# Sets the variable $1 to a path of a new file that disappears with this process.
-open_anonymous_file() {
-  local file descriptor
-  file=$(mktemp) || fail "cannot create a file in ${TMPDIR:-/tmp}"
-  exec {descriptor}<>"$file"
-  rm "$file"
+# Opens the file $2, and sets the variable $1 to a path of it that is valid while this process lives.
+open_named_file() {
+  local descriptor
+  exec {descriptor}<>"$2" || fail "cannot open $2"
   printf -v "$1" /proc/%d/fd/%d $$ "$descriptor"
 }
 
-# Like open_anonymous_file, but for the file $2, which keeps its content.
-open_named_file() {
-  local descriptor
-  exec {descriptor}<>"$2" || fail "cannot open SPOTLINE_CRASH_RECORD=$2"
-  printf -v "$1" /proc/%d/fd/%d $$ "$descriptor"
+# Like open_named_file, for a new file that disappears with this process.
+open_anonymous_file() {
+  local file
+  file=$(mktemp) || fail "cannot create a file in ${TMPDIR:-/tmp}"
+  open_named_file "$1" "$file"
+  rm "$file"
 }
 
 # Waits for child_pid and sets exit_status. A trapped signal interrupts the wait builtin.
@@ -62,6 +63,7 @@ supervise_worker() {
     child_pid=$!
     wait_for_child
     [[ -s $crash_record ]] && ((signal_count == 0)) || exit "$exit_status"
+    ((exit_status != undelayed_restart_status)) || continue
     short_run_count=$((SECONDS - start_seconds < stable_run_seconds ? short_run_count + 1 : 0))
     delay_seconds=$((short_run_count - undelayed_restart_count))
     if ((delay_seconds > 0)); then

@@ -1,6 +1,7 @@
 package io.spotline.execution;
 
 import io.spotline.api.Job;
+import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.plan.DefinitionContext;
 import io.spotline.execution.plan.PlannedJob;
 import io.spotline.protocol.message.JobStart;
@@ -12,6 +13,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Runs {@link Job#define} and plans the resulting graph. */
 public final class JobLoader {
@@ -33,32 +35,51 @@ public final class JobLoader {
     public static LoadedJob loadJob(
             Path jar, String className, Map<String, String> arguments, ObjectStore store)
             throws InvalidJobException {
-        return loadJob(jar, className, new DefinitionContext.Client(arguments, store));
+        try (var _ = JobDefaultsScope.openScope()) {
+            return loadJob(jar, className, new DefinitionContext.Client(arguments, store), _ -> {});
+        }
     }
 
     /**
      * Loads a submitted job on a worker.
      *
+     * @param jvmWideCallListener is called with a description, on the loading thread, before a
+     *     class is defined that could change the whole JVM; it throws to prevent that
      * @throws InvalidJobException also if the graph or a captured value differs from the submission
      */
-    public static LoadedJob loadSubmittedJob(Path jar, JobStart start) throws InvalidJobException {
+    public static LoadedJob loadSubmittedJob(
+            Path jar, JobStart start, Consumer<String> jvmWideCallListener)
+            throws InvalidJobException {
         return loadJob(
-                jar, start.getDefinition().getClassName(), new DefinitionContext.Worker(start));
+                jar,
+                start.getDefinition().getClassName(),
+                new DefinitionContext.Worker(start),
+                jvmWideCallListener);
+    }
+
+    /** Loads a submitted job that may change the whole JVM. */
+    public static LoadedJob loadSubmittedJob(Path jar, JobStart start) throws InvalidJobException {
+        return loadSubmittedJob(jar, start, _ -> {});
     }
 
     /** Plans a job that is already instantiated, to run it in this process. */
     public static LoadedJob loadJob(Job job, Map<String, String> arguments)
             throws InvalidJobException {
-        try (ObjectStore store = ObjectStores.createDefault()) {
+        try (ObjectStore store = ObjectStores.createDefault();
+                var _ = JobDefaultsScope.openScope()) {
             return planJob(job, new DefinitionContext.Local(arguments, store), () -> {});
         }
     }
 
-    private static LoadedJob loadJob(Path jar, String className, DefinitionContext context)
+    private static LoadedJob loadJob(
+            Path jar,
+            String className,
+            DefinitionContext context,
+            Consumer<String> jvmWideCallListener)
             throws InvalidJobException {
         JobClassLoader classLoader;
         try {
-            classLoader = new JobClassLoader(jar);
+            classLoader = new JobClassLoader(jar, jvmWideCallListener);
         } catch (IOException exception) {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
         }
@@ -72,6 +93,8 @@ public final class JobLoader {
 
     private static Job createJob(ClassLoader classLoader, Path jar, String className)
             throws InvalidJobException {
+        ClassLoader callerLoader = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(classLoader);
         try {
             Class<?> jobClass = Class.forName(className, false, classLoader);
             if (!Job.class.isAssignableFrom(jobClass)) {
@@ -90,6 +113,8 @@ public final class JobLoader {
                     exception);
         } catch (LinkageError | IOError error) {
             throw new InvalidJobException("Cannot load " + className + ": " + error, error);
+        } finally {
+            Thread.currentThread().setContextClassLoader(callerLoader);
         }
     }
 

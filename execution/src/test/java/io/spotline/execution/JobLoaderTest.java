@@ -42,6 +42,30 @@ class JobLoaderTest {
         }
     }
 
+    /** Writes whether its fields were initialized with its own class loader as the context. */
+    public static final class ContextLoaderJob implements Job {
+        private static final ClassLoader STATIC_LOADER =
+                Thread.currentThread().getContextClassLoader();
+        private final ClassLoader instanceLoader = Thread.currentThread().getContextClassLoader();
+
+        @Override
+        public void define(Pipeline pipeline) {
+            boolean hasOwnLoader =
+                    getClass().getClassLoader().equals(STATIC_LOADER)
+                            && STATIC_LOADER.equals(instanceLoader);
+            pipeline.range(1).writeText("result", _ -> String.valueOf(hasOwnLoader));
+        }
+    }
+
+    @Test
+    void initializesTheJobWithItsOwnContextClassLoader() throws Exception {
+        try (LoadedJob job =
+                JobLoader.loadJob(createJar(), ContextLoaderJob.class.getName(), Map.of())) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("result"))
+                    .containsExactly("true");
+        }
+    }
+
     @Test
     void showsTheJobOnlyTheJdkTheApiAndItsJar() throws Exception {
         assertThat(checkVisibility("java.sql.Date")).isTrue();
@@ -72,7 +96,7 @@ class JobLoaderTest {
             output.putNextEntry(new JarEntry("table.bin"));
             output.write(content);
         }
-        JobClassLoader loader = new JobClassLoader(jar);
+        JobClassLoader loader = new JobClassLoader(jar, _ -> {});
         assertThat(loader.getResourceAsStream("table.bin")).hasBinaryContent(content);
 
         FileFaults.flipBit(jar);

@@ -1,5 +1,7 @@
 package io.spotline.system;
 
+import io.spotline.system.jobs.JvmStateJob;
+import io.spotline.system.jobs.StubDriver;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +46,10 @@ final class TestFiles {
         return String.join("", readParts(directory).values());
     }
 
-    /** Writes the package {@code jobs} to {@code jobs.jar} in {@code directory}. */
+    /**
+     * Writes the package {@code jobs}, with its service providers, to {@code jobs.jar} in {@code
+     * directory}.
+     */
     static Path createJobsJar(Path directory) throws IOException, URISyntaxException {
         Path classes =
                 Path.of(
@@ -58,6 +63,11 @@ final class TestFiles {
             for (Path file : listFiles(classes.resolve("io/spotline/system/jobs"))) {
                 output.putNextEntry(new JarEntry(classes.relativize(file).toString()));
                 Files.copy(file, output);
+            }
+            for (Class<?> provider : List.of(JvmStateJob.class, StubDriver.class)) {
+                output.putNextEntry(
+                        new JarEntry("META-INF/services/" + provider.getInterfaces()[0].getName()));
+                output.write(provider.getName().getBytes(StandardCharsets.UTF_8));
             }
         }
         return jar;

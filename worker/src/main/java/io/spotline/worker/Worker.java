@@ -26,6 +26,7 @@ import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
 import io.spotline.worker.task.CommandDispatcher;
+import io.spotline.worker.task.JvmOwnership;
 import io.spotline.worker.task.LeakMonitor;
 import io.spotline.worker.task.SlotPool;
 import io.spotline.worker.task.StoreClient;
@@ -141,6 +142,7 @@ public final class Worker implements AutoCloseable {
                                 jars,
                                 slots,
                                 leaks,
+                                new JvmOwnership(supervisor, leaks, session),
                                 supervisor.getCrashRecord(),
                                 networkMeter,
                                 config.compression()));
@@ -270,7 +272,7 @@ public final class Worker implements AutoCloseable {
         }
         if (failure instanceof OutOfMemoryError) {
             // Job code that fills the heap makes any thread's allocation fail.
-            supervisor.restartJvm(OUT_OF_MEMORY_CAUSE, /* areAttemptsSuspect= */ true);
+            supervisor.restartJvm(OUT_OF_MEMORY_CAUSE, /* areJobsSuspect= */ true);
         }
         hasFailed = true;
         // These two steps allocate nothing, so they also work when the heap is exhausted.
@@ -325,6 +327,10 @@ public final class Worker implements AutoCloseable {
             Registration.Builder registration =
                     Registration.newBuilder()
                             .setPeer(createPeer())
+                            .setMachineId(
+                                    config.advertisedHost()
+                                            + ":"
+                                            + config.dataDirectory().toAbsolutePath())
                             .setPool(config.pool())
                             .setLaunchMicros(TimeUnit.MICROSECONDS.convert(config.launchDuration()))
                             .setSlotCount(config.slotCount())

@@ -3,6 +3,7 @@ package io.spotline.cli.command;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
+import io.spotline.execution.jvm.JvmSettings;
 import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.security.Credentials;
@@ -12,6 +13,8 @@ import io.spotline.worker.WorkerConfig;
 import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -49,7 +52,7 @@ final class WorkerCommand implements Callable<Integer> {
             names = "--cores",
             paramLabel = "N",
             converter = Converters.PositiveCount.class,
-            description = "Task slots. Default: all cores.")
+            description = "Task slots. Default: all cores, within the CPU quota.")
     private @Nullable Integer coreCount;
 
     @SuppressWarnings("UnusedVariable") // The launcher reads it before the JVM starts.
@@ -127,6 +130,12 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
+            throw new IllegalArgumentException(
+                    "file.encoding=%s would change the results of jobs; remove it from _JAVA_OPTIONS"
+                            .formatted(Charset.defaultCharset()));
+        }
+        JvmSettings.applyJobDefaults();
         Supervisor supervisor = Supervisor.attachToLauncher();
         Worker worker = Worker.start(createConfig(), supervisor);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(worker, supervisor)));

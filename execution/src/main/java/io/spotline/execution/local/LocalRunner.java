@@ -5,6 +5,7 @@ import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.partition.Compression;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.StageLayouts;
@@ -82,7 +83,9 @@ public final class LocalRunner {
     public static List<StageResult> runJob(
             Job job, Map<String, String> arguments, Path outputDirectory)
             throws InvalidJobException, TaskFailedException, IOException, InterruptedException {
-        try (LoadedJob loadedJob = JobLoader.loadJob(job, arguments)) {
+        // One scope, so that the tasks see the settings that define has chosen.
+        try (var _ = JobDefaultsScope.openScope();
+                LoadedJob loadedJob = JobLoader.loadJob(job, arguments)) {
             return runJob(loadedJob, Options.createDefault(), outputDirectory);
         }
     }
@@ -96,7 +99,7 @@ public final class LocalRunner {
     public static List<StageResult> runJob(LoadedJob job, Options options, Path outputDirectory)
             throws TaskFailedException, IOException, InterruptedException {
         LocalRunner runner = new LocalRunner(job, options, outputDirectory);
-        try {
+        try (var _ = JobDefaultsScope.openScope()) {
             return runner.runStages();
         } finally {
             runner.releaseResources();

@@ -35,6 +35,7 @@ import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.membership.JvmAllocator;
 import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.membership.WorkerEvents;
 import io.spotline.scheduler.membership.WorkerLifecycle;
@@ -111,6 +112,7 @@ public final class ClusterScheduler implements Scheduler {
     private final AttemptSplitter splitter;
     private final WorkerEvents workerEvents;
     private final WorkerLifecycle lifecycle;
+    private final JvmAllocator jvms;
     private final FleetSizer sizer;
 
     /** Whether the records of earlier leaders have all been delivered. */
@@ -205,6 +207,7 @@ public final class ClusterScheduler implements Scheduler {
                         catalog,
                         failures,
                         outbox);
+        jvms = new JvmAllocator(jobsById, fleet, outbox);
         WorkerRetirement retirement = new WorkerRetirement(fleet, attempts, lifecycle, outbox);
         sizer = new FleetSizer(config, jobsById, fleet, retirement, outbox);
     }
@@ -264,6 +267,7 @@ public final class ClusterScheduler implements Scheduler {
         WorkerState worker = lifecycle.addWorker(registration, config.leaderEpoch());
         hasFleetChanged = true;
         ledger.addWorker(worker);
+        jvms.addWorker(worker, registration);
         workerEvents.adoptInventory(worker, registration);
         inventories.addInventories(worker, registration.getStageInventoriesList());
         if (grace == null) {
@@ -308,6 +312,7 @@ public final class ClusterScheduler implements Scheduler {
                 inventories.adoptCopies();
                 workerEvents.applyCorruption(worker, event.getCorruptPartition());
             }
+            case JVM_REQUEST -> jvms.applyRequest(worker, event.getJvmRequest());
             case NEEDS_FORWARDERS -> lifecycle.sendForwarders(worker);
             case PEER_UNREACHABLE -> {
                 inventories.adoptCopies();
@@ -498,6 +503,7 @@ public final class ClusterScheduler implements Scheduler {
 
     private void runHousekeeping(long nowMicros) {
         lifecycle.endExpiredQuarantines();
+        jvms.reassignWorkers();
         sizer.resizeFleet();
         lifecycle.releaseDrainedWorkers();
         ledger.updateWorkers();

@@ -93,10 +93,11 @@ public final class FailureHandler {
             Task task, PositionRange range, WorkerState worker, Failure failure) {
         TaskFailures failures = getFailures(task);
         int faultCount = failures.taskFaults.addRange(range);
-        if (failures.taskFaultAddresses.isEmpty()) {
+        if (failures.taskFaultMachineIds.isEmpty()) {
             failures.firstTaskFaultMicros = outbox.getNowMicros();
         }
-        failures.taskFaultAddresses.add(formatAddress(worker));
+        failures.taskFaultMachineIds.add(worker.machineId);
+        task.stage.job.failedMachineIds.add(worker.machineId);
         // After a loss, only a broken worker may remain until the replacements register.
         boolean expectsWorkers =
                 (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
@@ -104,20 +105,16 @@ public final class FailureHandler {
                                 < MIN_WORKER_FAULT_MICROS;
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
-                failures.taskFaultAddresses.size() >= MAX_TASK_FAULT_COUNT
+                failures.taskFaultMachineIds.size() >= MAX_TASK_FAULT_COUNT
                         || (!expectsWorkers
                                 && fleet.getWorkersByLoad().stream()
                                         .allMatch(
                                                 other ->
-                                                        failures.taskFaultAddresses.contains(
-                                                                formatAddress(other))));
+                                                        failures.taskFaultMachineIds.contains(
+                                                                other.machineId)));
         if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }
-    }
-
-    private static String formatAddress(WorkerState worker) {
-        return worker.peer.getHost() + ":" + worker.peer.getPort();
     }
 
     private void countWorkerFault(Task task, WorkerState worker, Failure failure) {
@@ -132,6 +129,7 @@ public final class FailureHandler {
                         MIN_WORKER_FAULT_MICROS,
                         WORKER_FAULT_AGE_FRACTION * (nowMicros - task.stage.job.submittedMicros));
         failures.workerFaultCountsByWorkerId.merge(worker.id, 1, Integer::sum);
+        task.stage.job.failedMachineIds.add(worker.machineId);
         // One worker may be broken, so its faults do not count while there is another.
         boolean hasOtherWorker =
                 fleet.getWorkersByLoad().stream().anyMatch(other -> other != worker);
@@ -210,6 +208,7 @@ public final class FailureHandler {
         TaskFailures failures = task.failures;
         if (failures != null) {
             task.failures = null;
+            task.stage.job.failedMachineIds.clear();
             fleet.getWorkers().stream()
                     .filter(failures.countsByWorker::containsKey)
                     .forEach(other -> attributeFailureToWorker(task, other));
@@ -272,6 +271,7 @@ public final class FailureHandler {
                         .noneMatch(
                                 other ->
                                         other != excludedWorker
+                                                && other.canLoadJob(task.stage.job)
                                                 && computeFailureScore(other, task, failures)
                                                         < failureScore
                                                 && !other.isBlockedByOverdueAttempt(task));

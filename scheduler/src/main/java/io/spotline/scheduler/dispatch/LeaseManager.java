@@ -44,6 +44,7 @@ public final class LeaseManager {
     /** Returns whether {@code worker} is eligible for all tasks of {@code stage} but retries. */
     boolean acceptsStage(WorkerState worker, StageRun stage) {
         return worker.acceptsTasks()
+                && worker.canLoadJob(stage.job)
                 && canFinishTask(worker, stage, outbox.getNowMicros())
                 && failures.acceptsJob(worker, stage.job);
     }

@@ -13,10 +13,12 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.PolicyKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,15 @@ public final class JobRun {
 
     public boolean isCommitDecided;
 
+    /** Whether the job changes JVM-wide state, or may have caused a crash beside other jobs. */
+    public boolean needsDedicatedJvm;
+
+    /** The number of crashes after which this job has kept the shared JVMs. */
+    public int separationCount;
+
+    /** The machines on which tasks have failed since a retry last succeeded. */
+    public final Set<String> failedMachineIds = new HashSet<>();
+
     public String stallReason = "";
 
     public JobRun(long id, JobSubmitted submission, long submittedMicros) {
@@ -160,6 +171,13 @@ public final class JobRun {
             }
         }
         runnableStages.addAll(runnable);
+    }
+
+    /**
+     * Returns the {@link WorkerState#jvmOwnerJobId} of the workers that may run this job's code.
+     */
+    public long getJvmOwnerId() {
+        return needsDedicatedJvm ? id : 0;
     }
 
     public @Nullable StageRun findStage(int stageIndex) {

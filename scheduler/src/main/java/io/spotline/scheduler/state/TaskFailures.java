@@ -17,8 +17,8 @@ public final class TaskFailures {
 
     public final FailedRanges taskFaults = new FailedRanges();
 
-    /** Addresses and not ids, because a broken worker that restarts gets a new id. */
-    public final Set<String> taskFaultAddresses = new HashSet<>();
+    /** A broken worker that restarts gets a new worker id, and by default a new port. */
+    public final Set<String> taskFaultMachineIds = new HashSet<>();
 
     public long firstTaskFaultMicros;
     public int workerFaultCount;

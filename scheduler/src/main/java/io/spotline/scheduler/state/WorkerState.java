@@ -16,6 +16,10 @@ public final class WorkerState {
 
     public final long id;
     public final Peer peer;
+
+    /** Unlike {@link #id}, the same after a restart. */
+    public final String machineId;
+
     public final String pool;
     public final Release release;
     public final int slotCount;
@@ -37,6 +41,9 @@ public final class WorkerState {
 
     /** Whether the worker drains because the jobs cannot use it, rather than after a notice. */
     public boolean isRetiring;
+
+    /** See {@code Registration.jvm_owner_job_id}. */
+    public long jvmOwnerJobId;
 
     public boolean isReleased;
     public boolean isQuarantined;
@@ -72,6 +79,10 @@ public final class WorkerState {
     WorkerState(Registration registration, int sequenceNumber, long nowMicros) {
         this.id = registration.getPeer().getWorkerId();
         this.peer = registration.getPeer();
+        this.machineId =
+                registration.getMachineId().isEmpty()
+                        ? peer.getHost() + ":" + peer.getPort()
+                        : registration.getMachineId();
         this.pool = registration.getPool();
         this.release = registration.getRelease();
         this.slotCount = Math.max(1, registration.getSlotCount());
@@ -92,6 +103,11 @@ public final class WorkerState {
     /** Returns whether the worker may be chosen to hold data or to be a relay. Constant time. */
     public boolean acceptsData() {
         return acceptsTasks() && !isDraining;
+    }
+
+    /** Returns whether this worker's JVM may run the code of {@code job}. */
+    public boolean canLoadJob(JobRun job) {
+        return jvmOwnerJobId == job.getJvmOwnerId();
     }
 
     public boolean isFailing() {

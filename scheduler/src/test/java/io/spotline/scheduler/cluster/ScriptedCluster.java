@@ -128,6 +128,10 @@ final class ScriptedCluster {
 
     /** Submits a source, {@code stageCount - 2} inner stages and a sink, linked by {@code kind}. */
     void submitChain(int stageCount, int taskCount, InputKind kind, PolicyKind policy) {
+        submitChain(JOB_ID, stageCount, taskCount, kind, policy);
+    }
+
+    void submitChain(long jobId, int stageCount, int taskCount, InputKind kind, PolicyKind policy) {
         StageGraph.Builder graph = StageGraph.newBuilder();
         OutputKind outputKind =
                 kind == InputKind.INPUT_KIND_SHUFFLE
@@ -153,11 +157,8 @@ final class ScriptedCluster {
                 JobSubmitted.newBuilder()
                         .setGraph(graph)
                         .setOptions(JobOptions.newBuilder().setPolicy(policy.getName()));
-        submission
-                .getDefinitionBuilder()
-                .setJobId(JOB_ID)
-                .setVerifyDeterminism(verifiesDeterminism);
-        commitRecord(MetadataRecord.newBuilder().setJobId(JOB_ID).setJobSubmitted(submission));
+        submission.getDefinitionBuilder().setJobId(jobId).setVerifyDeterminism(verifiesDeterminism);
+        commitRecord(MetadataRecord.newBuilder().setJobId(jobId).setJobSubmitted(submission));
     }
 
     /** Finishes the lease of the earliest stage, whose inputs therefore exist, and returns it. */

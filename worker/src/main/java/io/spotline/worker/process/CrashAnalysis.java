@@ -26,6 +26,10 @@ final class CrashAnalysis {
                 ProcessCrash.newBuilder()
                         .setPreviousWorkerId(record.getWorkerId())
                         .setCause(describeCause(record, exitStatus, errorReport));
+        if (crashedAttempts.isEmpty() && record.getLoadedJobIdsCount() > 1) {
+            // A job without a running task has initializers, threads and static fields too.
+            return crash.addAllSuspectJobIds(record.getLoadedJobIdsList()).build();
+        }
         (crashedAttempts.isEmpty() ? record.getAttemptsList() : crashedAttempts)
                 .forEach(attempt -> crash.addSuspects(attempt.getTask()));
         return crash.build();

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,16 @@ public final class CrashRecord {
         }
     }
 
+    /** Sets the jobs whose code is in this JVM, and the job that owns the next JVM or 0. */
+    public synchronized void setJobs(Collection<Long> loadedJobIds, long nextOwnerJobId) {
+        record.clearLoadedJobIds()
+                .addAllLoadedJobIds(loadedJobIds)
+                .setNextOwnerJobId(nextOwnerJobId);
+        if (record.getWorkerId() != 0) {
+            writeRecord();
+        }
+    }
+
     /**
      * Makes {@code task} a suspect until {@link #removeAttempt}.
      *
@@ -84,6 +95,7 @@ public final class CrashRecord {
                             ? isCaller
                             : entry -> entry.job().ownsThread(caller);
             entries.removeIf(isSuspect.negate());
+            record.clearLoadedJobIds();
         }
         record.setHasCalledExit(true);
         writeRecord();
@@ -91,9 +103,10 @@ public final class CrashRecord {
     }
 
     /** Ends the record of a JVM that is about to halt itself. */
-    synchronized void recordRestart(String cause, boolean areAttemptsSuspect) {
-        if (!areAttemptsSuspect) {
+    synchronized void recordRestart(String cause, boolean areJobsSuspect) {
+        if (!areJobsSuspect) {
             entries.clear();
+            record.clearLoadedJobIds();
         }
         record.setRestartCause(cause);
         writeRecord();

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class Supervisor {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final int RESTART_EXIT_STATUS = 8;
+    // As in bin/supervise-worker.sh.
+    private static final int UNDELAYED_RESTART_EXIT_STATUS = 75;
     private static final Duration SHUTDOWN_HOOK_TIMEOUT = Duration.ofSeconds(1);
     // The rest of HotSpot's report describes the whole process, and includes its environment.
     private static final String ERROR_REPORT_END = "\nRegisters:";
@@ -108,12 +110,31 @@ public final class Supervisor {
     }
 
     /** Halts this JVM and leaves its files to the next. Does nothing without a supervisor. */
-    public void restartJvm(String cause, boolean areAttemptsSuspect) {
+    public void restartJvm(String cause, boolean areJobsSuspect) {
+        haltJvm(cause, areJobsSuspect, RESTART_EXIT_STATUS);
+    }
+
+    /**
+     * Like {@link #restartJvm}, for a JVM that belongs to {@code nextOwnerJobId}, or to no job if
+     * that is 0.
+     */
+    public void replaceJvm(long nextOwnerJobId) {
+        crashRecord.setJobs(List.of(), nextOwnerJobId);
+        haltJvm(
+                "a planned restart, for "
+                        + (nextOwnerJobId == 0
+                                ? "a shared JVM"
+                                : "a JVM dedicated to job " + Identifiers.formatId(nextOwnerJobId)),
+                /* areJobsSuspect= */ false,
+                UNDELAYED_RESTART_EXIT_STATUS);
+    }
+
+    private void haltJvm(String cause, boolean areJobsSuspect, int exitStatus) {
         if (isPresent) {
             try {
-                crashRecord.recordRestart(cause, areAttemptsSuspect);
+                crashRecord.recordRestart(cause, areJobsSuspect);
             } finally {
-                Runtime.getRuntime().halt(RESTART_EXIT_STATUS);
+                Runtime.getRuntime().halt(exitStatus);
             }
         }
     }

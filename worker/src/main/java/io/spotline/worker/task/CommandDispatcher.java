@@ -79,6 +79,7 @@ public final class CommandDispatcher {
                         partitions.stream().map(info -> info.getKey().getJobId()))
                 .distinct()
                 .forEach(registration::addJobIds);
+        registration.setJvmOwnerJobId(services.ownership().getOwnerJobId());
         Inventories.addPartitions(registration, partitions, completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
     }
@@ -89,7 +90,12 @@ public final class CommandDispatcher {
                     .scheduleAction(JOB_START_DELAY, () -> preloadIfIdle(message.getStoreUri()));
         }
         message.getEndedJobIdsList().forEach(this::endJob);
-        message.getStartedJobsList().forEach(this::startJob);
+        if (message.hasNextJvmOwnerJobId()) {
+            services.ownership().changeOwner(message.getNextJvmOwnerJobId());
+        }
+        // A crash in a job's initializers counts only while one of its tasks waits for them.
+        boolean loadsJobs = message.getLeaderEpoch() == 0 || !services.ownership().hasPredecessor();
+        message.getStartedJobsList().forEach(start -> startJob(start, loadsJobs));
         message.getLostWorkerIdsList().forEach(context.peers()::markPeerLost);
         if (message.getForwardersCount() > 0) {
             context.peers().setForwarders(message.getForwardersList());
@@ -178,14 +184,22 @@ public final class CommandDispatcher {
         }
     }
 
-    private void startJob(JobStart start) {
+    private void startJob(JobStart start, boolean loadsJob) {
         long jobId = start.getDefinition().getJobId();
         if (!jobsById.containsKey(jobId)) {
-            WorkerJob job = new WorkerJob(services, start);
+            WorkerJob job = new WorkerJob(services, start, this::refuseAttempts);
             jobsById.put(jobId, job);
-            // A failure is reported by the first task, which loads the job again.
-            job.loadJob(_ -> {});
+            if (loadsJob) {
+                // A failure is reported by the first task, which loads the job again.
+                job.loadJob(_ -> {});
+            }
         }
+    }
+
+    private void refuseAttempts(WorkerJob job) {
+        List.copyOf(attemptsById.values()).stream()
+                .filter(attempt -> attempt.getJob() == job)
+                .forEach(attempt -> attempt.abortWriting(TaskFailures.createJvmRefusal()));
     }
 
     private void applyLocations(List<LocationUpdate> updates) {

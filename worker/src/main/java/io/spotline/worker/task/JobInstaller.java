@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +42,9 @@ final class JobInstaller {
         this.jarFile = jarFile;
     }
 
-    LoadedJob installJob() throws TaskFailedException, IOException {
+    /** See {@link JobLoader#loadSubmittedJob} for {@code jvmWideCallListener}. */
+    LoadedJob installJob(Consumer<String> jvmWideCallListener)
+            throws TaskFailedException, IOException {
         if (!linkCachedJar()) {
             if (!downloadFromPeers()) {
                 downloadFromStore();
@@ -49,7 +52,7 @@ final class JobInstaller {
             services.jars().addJar(definition.getJarSha256(), jarFile);
         }
         try {
-            return JobLoader.loadSubmittedJob(jarFile, start);
+            return JobLoader.loadSubmittedJob(jarFile, start, jvmWideCallListener);
         } catch (InvalidJobException e) {
             if (!hasExpectedHash()) {
                 throw new IOException(jarFile + " was damaged after its download", e);

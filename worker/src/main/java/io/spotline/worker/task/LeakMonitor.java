@@ -55,6 +55,15 @@ public final class LeakMonitor {
         isRestartAllowed = false;
     }
 
+    boolean isRestartAllowed() {
+        return isRestartAllowed;
+    }
+
+    /** Exact only after a full collection, which precedes an {@link OutOfMemoryError}. */
+    boolean hasUncollectedLoader() {
+        return closedLoaders.stream().anyMatch(loader -> !loader.refersTo(null));
+    }
+
     void addRunningJob(long jobId) {
         runningJobIds.add(jobId);
     }
@@ -153,7 +162,7 @@ public final class LeakMonitor {
                         + (long) RESTART_SECONDS_PER_SLOT * slots.getSlotCount();
         if (isRestartAllowed
                 && (runningJobIds.isEmpty() || wastedCoreSeconds >= restartCoreSeconds)) {
-            supervisor.restartJvm(cause, /* areAttemptsSuspect= */ false);
+            supervisor.restartJvm(cause, /* areJobsSuspect= */ false);
         }
     }
 

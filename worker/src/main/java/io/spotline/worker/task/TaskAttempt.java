@@ -318,6 +318,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     }
 
     private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
+        services.ownership().verifySettings(spec.getKey().getJobId());
         computeMicros = slotMicros;
         releaseInputs();
         if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
@@ -464,6 +465,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     private void failAttempt(TaskFailedException failure) {
         if (phase == Phase.FINISHED) {
             return;
+        }
+        if (TaskFailures.isOutOfMemory(failure)) {
+            services.ownership().handleOutOfMemory();
         }
         if (failure.getKind() != FailureKind.FAILURE_KIND_CANCELLED) {
             LOG.warn(

@@ -12,10 +12,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Classifies the failures that arise outside a job's code. */
 final class TaskFailures {
     private static final int MAX_TEXT_LENGTH = 32 << 10;
+    // A chain of causes can be circular.
+    private static final int MAX_CAUSE_COUNT = 100;
 
     private TaskFailures() {}
 
@@ -45,6 +49,24 @@ final class TaskFailures {
             failure.setInput(storageException.getUri());
         }
         return new TaskFailedException(kind, failure.build(), cause);
+    }
+
+    /** Returns the failure of an attempt whose job may not run in this JVM. It never counts. */
+    static TaskFailedException createJvmRefusal() {
+        return createFailure(FailureKind.FAILURE_KIND_CANCELLED, "the job needs another JVM");
+    }
+
+    static boolean isOutOfMemory(Throwable failure) {
+        // Later uses of a class whose initialization has failed get only the text of that error.
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSE_COUNT)
+                .anyMatch(
+                        cause ->
+                                cause instanceof OutOfMemoryError
+                                        || (cause instanceof ExceptionInInitializerError
+                                                && cause.toString()
+                                                        .contains(
+                                                                OutOfMemoryError.class.getName())));
     }
 
     private static boolean isAbsentFile(String uri) {

@@ -17,6 +17,7 @@ public record TaskServices(
         JarCache jars,
         SlotPool slots,
         LeakMonitor leaks,
+        JvmOwnership ownership,
         CrashRecord crashRecord,
         NetworkMeter networkMeter,
         Compression compression) {

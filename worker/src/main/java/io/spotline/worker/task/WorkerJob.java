@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class WorkerJob {
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
+    private final Consumer<WorkerJob> refusalListener;
     private final Prefetches prefetches;
     private final Path jarFile;
     private final JobThreads threads;
@@ -56,7 +58,9 @@ final class WorkerJob {
 
     private record SharedInput(int stageIndex, InputRange range) {}
 
-    WorkerJob(TaskServices services, JobStart start) {
+    /** {@code refusalListener} must abort the job's attempts, because its code may not continue. */
+    WorkerJob(TaskServices services, JobStart start, Consumer<WorkerJob> refusalListener) {
+        this.refusalListener = refusalListener;
         this.services = services;
         this.start = start;
         prefetches = new Prefetches(services.fetchContext());
@@ -101,6 +105,10 @@ final class WorkerJob {
 
     /** Passes the job's code to {@code listener}. After a failure, the next call tries again. */
     void loadJob(Consumer<Outcome<LoadedJob>> listener) {
+        if (!services.ownership().admitJob(getDefinition().getJobId())) {
+            listener.accept(new Outcome.Failed<>(TaskFailures.createJvmRefusal()));
+            return;
+        }
         if (loadedJob != null) {
             listener.accept(new Outcome.Succeeded<>(loadedJob));
             return;
@@ -113,10 +121,33 @@ final class WorkerJob {
                     () -> {
                         Outcome<LoadedJob> outcome =
                                 loadCancellation.runInterruptibly(
-                                        () -> Outcome.captureOutcome(installer::installJob));
+                                        () ->
+                                                Outcome.captureOutcome(
+                                                        () ->
+                                                                installer.installJob(
+                                                                        this::claimJvm)));
                         services.getLoop().postAction(() -> finishLoading(outcome));
                     });
         }
+    }
+
+    /** Runs on a thread of the job, and throws unless the JVM now belongs to the job. */
+    private void claimJvm(String reason) {
+        CompletableFuture<Boolean> isGranted = new CompletableFuture<>();
+        services.getLoop().postAction(() -> isGranted.complete(claimJvmOrAbortAttempts(reason)));
+        if (!isGranted.join()) {
+            throw new IllegalStateException("the job needs a dedicated JVM: " + reason);
+        }
+    }
+
+    /** Job code can catch the exception of {@link #claimJvm}, so no later result may be used. */
+    private boolean claimJvmOrAbortAttempts(String reason) {
+        boolean isGranted =
+                !isEnded && services.ownership().claimJvm(getDefinition().getJobId(), reason);
+        if (!isGranted) {
+            refusalListener.accept(this);
+        }
+        return isGranted;
     }
 
     /** Makes one waiting attempt the suspect of a crash in the job's {@code define}. */
@@ -133,6 +164,7 @@ final class WorkerJob {
             loadSuspect = null;
         }
         isLoading = false;
+        services.ownership().verifySettings(getDefinition().getJobId());
         if (outcome instanceof Outcome.Succeeded<LoadedJob>(LoadedJob job)) {
             loadedJob = job;
         } else {
@@ -281,7 +313,11 @@ final class WorkerJob {
     }
 
     private void closeIfUnused() {
-        if (!isEnded || isLoading || attemptCount > 0 || loadedJob == null) {
+        if (!isEnded || isLoading || attemptCount > 0) {
+            return;
+        }
+        services.ownership().removeJob(getDefinition().getJobId());
+        if (loadedJob == null) {
             return;
         }
         LoadedJob job = loadedJob;

@@ -1,0 +1,294 @@
+package io.spotline.scheduler.membership;
+
+import io.spotline.protocol.message.JvmRequest;
+import io.spotline.protocol.message.Registration;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Divides the fleet between the jobs that need dedicated JVMs and all others. A worker changes its
+ * JVM's owner by a restart, which keeps its partitions and loses its running attempts.
+ */
+public final class JvmAllocator {
+    /** The owner of a JVM that runs all jobs without a need for a dedicated one. */
+    private static final long SHARED = 0;
+
+    /** The owner of a JVM that is about to end, which matches no job. */
+    private static final long RESTARTING = -1;
+
+    private static final long SCAN_INTERVAL_MICROS = 200_000;
+
+    /** An absent worker counts for this long, which exceeds the supervisor's longest delay. */
+    private static final long RESTART_TIMEOUT_MICROS = 15_000_000;
+
+    private static final long EXCHANGE_INTERVAL_MICROS = 3_000_000;
+
+    /**
+     * Partitions are unavailable during a restart, so few workers that hold any restart at once.
+     */
+    private static final double MAX_RESTARTING_FRACTION = 0.1;
+
+    private static final int MIN_RESTARTING_LIMIT = 4;
+
+    /** The oldest suspect keeps the shared JVMs, unless it has been among this many crashes. */
+    private static final int MAX_SEPARATION_COUNT = 3;
+
+    private final Map<Long, JobRun> jobsById;
+    private final Fleet fleet;
+    private final Outbox outbox;
+
+    /** Empty while no job needs a dedicated JVM and no worker has one. */
+    private final Map<Long, Member> membersByWorkerId = new LinkedHashMap<>();
+
+    private final Map<Long, Integer> demandsByOwnerId = new HashMap<>();
+    private boolean isActive;
+    private long nextScanMicros;
+    private long nextExchangeMicros;
+
+    /** A registered or restarting worker, with the owner that its JVM has or will have. */
+    private record Member(WorkerState worker, long ownerId, long lastSeenMicros) {}
+
+    /** The jobs and the available workers of one owner. */
+    private static final class Group {
+        final long ownerId;
+        final List<JobRun> jobs = new ArrayList<>();
+        final List<WorkerState> workers = new ArrayList<>();
+
+        /** Includes the restarting workers. */
+        int memberCount;
+
+        int targetCount;
+
+        Group(long ownerId) {
+            this.ownerId = ownerId;
+        }
+    }
+
+    public JvmAllocator(Map<Long, JobRun> jobsById, Fleet fleet, Outbox outbox) {
+        this.jobsById = jobsById;
+        this.fleet = fleet;
+        this.outbox = outbox;
+    }
+
+    public void addWorker(WorkerState worker, Registration registration) {
+        membersByWorkerId.remove(registration.getCrash().getPreviousWorkerId());
+        worker.jvmOwnerJobId = registration.getJvmOwnerJobId();
+        if (worker.jvmOwnerJobId != SHARED) {
+            isActive = true;
+            requireDedicatedJvm(worker.jvmOwnerJobId, worker + " has one for it");
+        }
+        List<Long> suspectIds = registration.getCrash().getSuspectJobIdsList();
+        List<JobRun> suspects =
+                jobsById.values().stream().filter(job -> suspectIds.contains(job.id)).toList();
+        String cause =
+                "the worker process crashed with %s on %s while it held several jobs"
+                        .formatted(registration.getCrash().getCause(), worker);
+        separateSuspects(suspects, cause);
+    }
+
+    private void separateSuspects(List<JobRun> suspects, String cause) {
+        suspects.forEach(job -> outbox.logMessage(job.id, cause));
+        List<JobRun> sharingJobs = suspects.stream().filter(job -> !job.needsDedicatedJvm).toList();
+        if (sharingJobs.size() > 1) {
+            boolean movesOldest = ++sharingJobs.getFirst().separationCount >= MAX_SEPARATION_COUNT;
+            sharingJobs
+                    .subList(movesOldest ? 0 : 1, sharingJobs.size())
+                    .forEach(job -> requireDedicatedJvm(job.id, "it is a suspect of that crash"));
+        }
+    }
+
+    public void applyRequest(WorkerState worker, JvmRequest request) {
+        isActive = true;
+        requireDedicatedJvm(request.getJobId(), request.getReason());
+        if (request.getIsGranted()) {
+            worker.jvmOwnerJobId = request.getJobId();
+        }
+    }
+
+    private void requireDedicatedJvm(long jobId, String reason) {
+        JobRun job = jobsById.get(jobId);
+        if (job != null && !job.needsDedicatedJvm) {
+            isActive = true;
+            job.needsDedicatedJvm = true;
+            outbox.logMessage(jobId, "the job runs in dedicated JVMs: " + reason);
+        }
+    }
+
+    public void reassignWorkers() {
+        if (!isActive || outbox.getNowMicros() < nextScanMicros) {
+            return;
+        }
+        nextScanMicros = outbox.getNowMicros() + SCAN_INTERVAL_MICROS;
+        updateMembers();
+        Map<Long, Group> groups = createGroups();
+        demandsByOwnerId.keySet().retainAll(groups.keySet());
+        if (groups.size() == 1
+                && fleet.getWorkers().stream().noneMatch(JvmAllocator::isRestarting)) {
+            isActive = false;
+            membersByWorkerId.clear();
+            demandsByOwnerId.clear();
+            return;
+        }
+        assignTargets(groups.values());
+        Group sharedGroup = Objects.requireNonNull(groups.get(SHARED));
+        for (Group donor : groups.values()) {
+            for (Group group : groups.values()) {
+                moveWorkers(
+                        donor,
+                        group,
+                        Math.min(
+                                group.targetCount - group.memberCount,
+                                donor.memberCount - donor.targetCount));
+            }
+            if (donor != sharedGroup && !jobsById.containsKey(donor.ownerId)) {
+                moveWorkers(donor, sharedGroup, donor.memberCount);
+            }
+        }
+        groups.values().forEach(group -> exchangeFailedWorker(group, groups.values()));
+    }
+
+    private static boolean isRestarting(WorkerState worker) {
+        return worker.jvmOwnerJobId == RESTARTING;
+    }
+
+    private void updateMembers() {
+        long nowMicros = outbox.getNowMicros();
+        for (WorkerState worker : fleet.getWorkers()) {
+            if (worker.isDraining || worker.isQuarantined) {
+                membersByWorkerId.remove(worker.id);
+            } else if (!isRestarting(worker)) {
+                membersByWorkerId.put(
+                        worker.id, new Member(worker, worker.jvmOwnerJobId, nowMicros));
+            }
+        }
+        membersByWorkerId
+                .values()
+                .removeIf(member -> nowMicros - member.lastSeenMicros() > RESTART_TIMEOUT_MICROS);
+    }
+
+    /** Returns the groups by owner, in the order of their oldest jobs. One is the shared group. */
+    private Map<Long, Group> createGroups() {
+        Map<Long, Group> groups = new LinkedHashMap<>();
+        for (JobRun job : jobsById.values()) {
+            Group group = groups.computeIfAbsent(job.getJvmOwnerId(), Group::new);
+            if (job.submission.getOptions().getMinWorkerCount() <= membersByWorkerId.size()) {
+                group.jobs.add(job);
+            }
+        }
+        groups.computeIfAbsent(SHARED, Group::new);
+        for (Member member : membersByWorkerId.values()) {
+            Group group = groups.computeIfAbsent(member.ownerId(), Group::new);
+            group.memberCount++;
+            if (member.worker().isRegistered && !isRestarting(member.worker())) {
+                group.workers.add(member.worker());
+            }
+        }
+        groups.values()
+                .forEach(
+                        group ->
+                                group.workers.sort(Comparator.comparingInt(worker -> worker.load)));
+        return groups;
+    }
+
+    /** Max-min fairness. With fewer workers than groups, the youngest groups wait. */
+    private void assignTargets(Collection<Group> groups) {
+        List<Group> unsatisfiedGroups = new ArrayList<>();
+        for (Group group : groups) {
+            if (!group.jobs.isEmpty()) {
+                // The peak counts, or workers would restart at the end of every stage.
+                demandsByOwnerId.merge(group.ownerId, estimateDemand(group), Math::max);
+                unsatisfiedGroups.add(group);
+            }
+        }
+        int remainingCount = membersByWorkerId.size();
+        while (remainingCount > 0 && !unsatisfiedGroups.isEmpty()) {
+            for (Group group : unsatisfiedGroups) {
+                if (remainingCount-- > 0) {
+                    group.targetCount++;
+                }
+            }
+            unsatisfiedGroups.removeIf(
+                    group -> group.targetCount >= demandsByOwnerId.getOrDefault(group.ownerId, 0));
+        }
+    }
+
+    /** Returns the number of workers that the group's jobs could use now. */
+    private int estimateDemand(Group group) {
+        int load = group.jobs.stream().mapToInt(job -> job.load).sum();
+        long taskCount =
+                load
+                        + group.jobs.stream()
+                                .flatMap(job -> job.runnableStages.stream())
+                                .mapToLong(stage -> stage.lineage.runnableRanks.cardinality())
+                                .sum();
+        int slotsPerWorker =
+                Math.max(1, fleet.getSlotCount() / Math.max(1, fleet.getWorkerCount()));
+        // Tasks are divided only among idle slots, so a group without any might use more.
+        boolean isSaturated = load >= slotsPerWorker * group.memberCount;
+        return Math.max(
+                Math.clamp(Math.ceilDiv(taskCount, slotsPerWorker), 1, Integer.MAX_VALUE),
+                isSaturated ? 2 * group.memberCount : 0);
+    }
+
+    private void moveWorkers(Group donor, Group recipient, int workerCount) {
+        long restartingCount =
+                membersByWorkerId.values().stream()
+                        .filter(member -> isRestarting(member.worker()))
+                        .count();
+        double restartingLimit =
+                Math.max(MIN_RESTARTING_LIMIT, MAX_RESTARTING_FRACTION * membersByWorkerId.size());
+        for (int index = 0; index < workerCount && !donor.workers.isEmpty(); index++) {
+            WorkerState worker = donor.workers.getFirst();
+            if (restartingCount++ >= restartingLimit && worker.storedBytes > 0) {
+                return;
+            }
+            moveWorker(worker, donor, recipient);
+        }
+    }
+
+    private void moveWorker(WorkerState worker, Group donor, Group recipient) {
+        donor.workers.remove(worker);
+        donor.memberCount--;
+        recipient.memberCount++;
+        worker.jvmOwnerJobId = RESTARTING;
+        membersByWorkerId.put(
+                worker.id, new Member(worker, recipient.ownerId, outbox.getNowMicros()));
+        outbox.getMessage(worker).setNextJvmOwnerJobId(recipient.ownerId);
+    }
+
+    /** Only another machine shows whether a job's failures are those of its few workers. */
+    private void exchangeFailedWorker(Group group, Collection<Group> groups) {
+        for (JobRun job : group.jobs) {
+            Set<String> failedIds = job.failedMachineIds;
+            if (outbox.getNowMicros() < nextExchangeMicros
+                    || group.workers.isEmpty()
+                    || group.workers.size() < group.memberCount
+                    || !group.workers.stream()
+                            .allMatch(worker -> failedIds.contains(worker.machineId))) {
+                continue;
+            }
+            for (Group donor : groups) {
+                for (WorkerState worker : donor.workers) {
+                    if (!failedIds.contains(worker.machineId)) {
+                        nextExchangeMicros = outbox.getNowMicros() + EXCHANGE_INTERVAL_MICROS;
+                        moveWorker(group.workers.getFirst(), group, donor);
+                        moveWorker(worker, donor, group);
+                        return;
+                    }
+                }
+            }
+            failedIds.clear();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JvmRequest;
+import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A worker's id is its machine's number, plus {@link #ID_STEP} for each restart. */
+class DedicatedJvmTest {
+    private static final long OLD_JOB_ID = 7;
+    private static final long NEW_JOB_ID = 8;
+    private static final long ID_STEP = 1000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Map<Long, Long> ownerIdsByWorkerId = new LinkedHashMap<>();
+    private int restartCount;
+
+    private void startJobs(int workerCount, int oldTaskCount, int newTaskCount) {
+        for (long workerId = 1; workerId <= workerCount; workerId++) {
+            registerWorker(workerId, 0, ProcessCrash.newBuilder());
+        }
+        cluster.submitChain(OLD_JOB_ID, 2, oldTaskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        if (newTaskCount > 0) {
+
+            cluster.submitChain(
+                    NEW_JOB_ID, 2, newTaskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        }
+    }
+
+    private void registerWorker(long workerId, long ownerId, ProcessCrash.Builder crash) {
+        ownerIdsByWorkerId.put(workerId, ownerId);
+        Registration.Builder registration =
+                cluster.createRegistration(workerId, 1)
+                        .setMachineId("machine-" + workerId % ID_STEP)
+                        .setJvmOwnerJobId(ownerId);
+        if (workerId > ID_STEP) {
+            registration.setCrash(crash.setPreviousWorkerId(workerId - ID_STEP));
+        }
+        cluster.registerWorker(registration);
+    }
+
+    private void restartWorker(long workerId, long ownerId, ProcessCrash.Builder crash) {
+        restartCount++;
+        ownerIdsByWorkerId.remove(workerId);
+        cluster.removeWorker(workerId);
+        cluster.advanceTime(1_000_000);
+        registerWorker(workerId + ID_STEP, ownerId, crash);
+    }
+
+    /** Advances the time, and restarts the workers that the leader has told to. */
+    private void applyAssignments() {
+        for (int step = 0; step < 20; step++) {
+            cluster.advanceTime(300_000);
+            for (long workerId : List.copyOf(ownerIdsByWorkerId.keySet())) {
+                cluster.messagesByWorkerId.get(workerId).stream()
+                        .filter(LeaderMessage::hasNextJvmOwnerJobId)
+                        .findFirst()
+                        .map(LeaderMessage::getNextJvmOwnerJobId)
+                        .ifPresent(id -> restartWorker(workerId, id, ProcessCrash.newBuilder()));
+            }
+        }
+    }
+
+    private void requestJvm(long jobId) {
+        cluster.reportEvent(
+                1, WorkerEvent.newBuilder().setJvmRequest(JvmRequest.newBuilder().setJobId(jobId)));
+        applyAssignments();
+    }
+
+    private void endJob(long jobId) {
+        cluster.leases.removeIf(lease -> lease.task().getKey().getJobId() == jobId);
+        cluster.commitRecord(
+                MetadataRecord.newBuilder().setJobId(jobId).setJobEnded(JobReport.newBuilder()));
+        applyAssignments();
+    }
+
+    private int countWorkers(long ownerId) {
+        return Collections.frequency(ownerIdsByWorkerId.values(), ownerId);
+    }
+
+    private List<Lease> listLeases(long jobId) {
+        return cluster.leases.stream()
+                .filter(lease -> lease.task().getKey().getJobId() == jobId)
+                .toList();
+    }
+
+    @Test
+    void dividesTheFleetEquallyAndReturnsItAfterTheJob() {
+        startJobs(10, 100, 100);
+
+        requestJvm(NEW_JOB_ID);
+
+        assertThat(countWorkers(NEW_JOB_ID)).isEqualTo(5);
+        assertThat(restartCount).isEqualTo(5);
+        assertThat(cluster.leases)
+                .allMatch(
+                        lease ->
+                                (lease.task().getKey().getJobId() == NEW_JOB_ID)
+                                        == (ownerIdsByWorkerId.get(lease.workerId()) != 0));
+        assertThat(listLeases(NEW_JOB_ID)).isNotEmpty();
+        endJob(NEW_JOB_ID);
+        assertThat(countWorkers(0)).isEqualTo(10);
+        assertThat(restartCount).isEqualTo(10);
+    }
+
+    @Test
+    void takesFewWorkersForASmallJob() {
+        startJobs(40, 400, 1);
+
+        requestJvm(NEW_JOB_ID);
+
+        assertThat(countWorkers(NEW_JOB_ID)).isBetween(1, 2);
+    }
+
+    @Test
+    void runsJobsInTheirOrderOnASingleWorker() {
+        startJobs(1, 4, 4);
+
+        requestJvm(NEW_JOB_ID);
+
+        assertThat(restartCount).isZero();
+        assertThat(listLeases(NEW_JOB_ID)).isEmpty();
+        endJob(OLD_JOB_ID);
+        assertThat(listLeases(NEW_JOB_ID)).isNotEmpty();
+    }
+
+    @Test
+    void separatesTheSuspectsOfACrashAndLeavesTheOldestItsJvms() {
+        startJobs(4, 100, 100);
+
+        restartWorker(
+                1,
+                0,
+                ProcessCrash.newBuilder()
+                        .addSuspectJobIds(NEW_JOB_ID)
+                        .addSuspectJobIds(OLD_JOB_ID));
+        applyAssignments();
+
+        assertThat(ownerIdsByWorkerId.values())
+                .containsExactlyInAnyOrder(0L, 0L, NEW_JOB_ID, NEW_JOB_ID);
+    }
+
+    @Test
+    void movesAJobWhoseOnlyWorkerIsBroken() {
+        startJobs(2, 100, 1);
+        requestJvm(NEW_JOB_ID);
+        Lease lease = listLeases(NEW_JOB_ID).getFirst();
+
+        cluster.failTask(lease, FAILURE_KIND_TASK, "bwa: not found");
+        applyAssignments();
+
+        assertThat(listLeases(NEW_JOB_ID))
+                .singleElement()
+                .matches(retry -> retry.workerId() % ID_STEP != lease.workerId() % ID_STEP);
+    }
+
+    @Test
+    void countsAMachineOnceWhateverItsWorkerIdsAndPorts() {
+        startJobs(2, 1, 0);
+        // The replacement of the healthy worker is yet to come.
+        cluster.removeWorker(2);
+
+        for (int index = 0; index < 4; index++) {
+            long workerId = 1 + index * ID_STEP;
+            cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+            restartWorker(workerId, 0, ProcessCrash.newBuilder());
+        }
+
+        assertThat(cluster.findFailure()).isEmpty();
+    }
+}
