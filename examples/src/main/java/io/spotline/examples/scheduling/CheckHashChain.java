@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /** Checks the output of {@link HashChain}: its line count, and the keys of random rows. */
@@ -34,19 +35,12 @@ public final class CheckHashChain {
     static void checkKeys(BufferedReader lines, long rowCount, int roundCount, int stageCount)
             throws IOException {
         Set<String> missingKeys =
-                new Random()
-                                .longs(0, rowCount)
-                                .distinct()
-                                .limit(Math.min(SAMPLE_COUNT, rowCount))
-                                .boxed()
-                                .toList()
-                                .parallelStream()
-                                .map(
-                                        rowIndex ->
-                                                Long.toHexString(
-                                                        HashChain.computeLastKey(
-                                                                rowIndex, roundCount, stageCount)))
-                                .collect(Collectors.toCollection(HashSet::new));
+                computeSample(
+                        rowCount,
+                        rowIndex ->
+                                Long.toHexString(
+                                        HashChain.computeLastKey(
+                                                rowIndex, roundCount, stageCount)));
         long lineCount = 0;
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
             lineCount++;
@@ -57,5 +51,18 @@ public final class CheckHashChain {
                     "expected lineCount=%d and missingKeyCount=0, but found lineCount=%d and missingKeyCount=%d"
                             .formatted(rowCount, lineCount, missingKeys.size()));
         }
+    }
+
+    /** Returns {@code expectedText} of random row indexes, as a mutable set. */
+    static Set<String> computeSample(long rowCount, LongFunction<String> expectedText) {
+        return new Random()
+                        .longs(0, rowCount)
+                        .distinct()
+                        .limit(Math.min(SAMPLE_COUNT, rowCount))
+                        .boxed()
+                        .toList()
+                        .parallelStream()
+                        .map(expectedText::apply)
+                        .collect(Collectors.toCollection(HashSet::new));
     }
 }

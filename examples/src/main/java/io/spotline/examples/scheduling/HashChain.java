@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  * with a new key and 64 to 448 incompressible bytes. The output {@code keys} has the last keys.
  */
 public final class HashChain implements Job {
-    private static final int SOURCE_WORD_COUNT = 60;
+    static final int SOURCE_WORD_COUNT = 60;
 
     record Row(long key, long[] payload) {}
 
@@ -54,7 +54,7 @@ public final class HashChain implements Job {
     }
 
     /** Returns the payload length of each stage after the source. */
-    private static int[] chooseWordCounts(int stageCount) {
+    static int[] chooseWordCounts(int stageCount) {
         SplittableRandom random = new SplittableRandom(20270108);
         int[] wordCounts = new int[stageCount - 1];
         for (int index = 0; index < wordCounts.length; index++) {
@@ -63,7 +63,7 @@ public final class HashChain implements Job {
         return wordCounts;
     }
 
-    private static long hashRow(Row row, int roundCount) {
+    static long hashRow(Row row, int roundCount) {
         long state = row.key();
         for (long word : row.payload()) {
             state = Hashing.mixBits(state ^ word);
@@ -71,7 +71,7 @@ public final class HashChain implements Job {
         return Hashing.hashRepeatedly(state, roundCount);
     }
 
-    private static Row createRow(long seed, int wordCount) {
+    static Row createRow(long seed, int wordCount) {
         long key = Hashing.mixBits(seed);
         long[] payload = new long[wordCount];
         for (int index = 0; index < wordCount; index++) {

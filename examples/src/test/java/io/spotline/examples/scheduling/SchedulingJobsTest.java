@@ -37,6 +37,30 @@ class SchedulingJobsTest {
     }
 
     @Test
+    void reduceChainCheckAcceptsOnlyTheJobsOutput() throws Exception {
+        List<String> lines =
+                runJob(
+                        new ReduceChain(),
+                        Map.of("rows", "50", "rounds", "7", "stages", "4"),
+                        "keys");
+        checkReduceChain(lines);
+        assertThat(lines).noneMatch(line -> line.endsWith("00000000"));
+
+        String line = lines.removeFirst();
+        assertThatIllegalStateException()
+                .isThrownBy(() -> checkReduceChain(lines))
+                .withMessageContaining("found lineCount=49");
+        lines.addFirst("00000000" + line.substring(8));
+        assertThatIllegalStateException()
+                .isThrownBy(() -> checkReduceChain(lines))
+                .withMessageContaining("missingHashCount=1 and totalBalance=0");
+        lines.set(0, line.substring(0, 8) + "00000000");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> checkReduceChain(lines))
+                .withMessageContaining("found lineCount=50, missingHashCount=0");
+    }
+
+    @Test
     void hashesEachLineAsOftenAsItStates() throws Exception {
         Path input = Files.writeString(directory.resolve("input.txt"), "5\t0\tx\n6\t1\tx\n");
 
@@ -69,6 +93,11 @@ class SchedulingJobsTest {
     void writesOneRowPerBranch() throws Exception {
         assertThat(runJob(new BranchedPlanJob(), Map.of("branches", "3"), "indexes"))
                 .containsExactly("0", "1", "2");
+    }
+
+    private static void checkReduceChain(List<String> lines) throws IOException {
+        CheckReduceChain.checkLines(
+                new BufferedReader(new StringReader(String.join("\n", lines))), 50, 7, 4);
     }
 
     private static void checkKeys(List<String> keys) throws IOException {
