@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.spotline.cli.cluster.Installation;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.examples.WordCount;
@@ -86,6 +88,32 @@ class CommandsIT {
         }
         assertThat(launcher.checkCommand("jobs").output()).contains(jobId);
         assertThat(launcher.checkCommand("logs", jobId).output()).contains(JobStates.COMPLETED);
+    }
+
+    @Test
+    void reportExplainsStagesAndExportsEveryAttempt() throws Exception {
+        String jobId = submitWordCount("--output=explained").expectExitCode(0).output().strip();
+
+        Result result =
+                launcher.checkCommand("report", jobId, "--wait", "--trace-events=events.json");
+
+        assertThat(result.output()).contains("Wall seconds by cause", "LOST INPUT", "succeeded");
+        assertThat(result.errors()).doesNotContain("lacks attempts");
+        List<JsonObject> events =
+                JsonParser.parseString(Files.readString(directory.resolve("events.json")))
+                        .getAsJsonObject()
+                        .getAsJsonArray("traceEvents")
+                        .asList()
+                        .stream()
+                        .map(JsonElement::getAsJsonObject)
+                        .toList();
+        assertThat(events)
+                .extracting(event -> event.get("name").getAsString())
+                .containsOnlyOnce("stage 0 first", "stage 1 first");
+        assertThat(events)
+                .filteredOn(
+                        event -> event.has("cat") && event.get("cat").getAsString().equals("stage"))
+                .hasSize(2);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.JobList;
 import io.spotline.protocol.message.JobLog;
@@ -23,7 +24,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of the REST API. Refusals and timeouts are {@link CommandException}s. */
@@ -36,6 +37,11 @@ public final class ApiClient implements AutoCloseable {
 
     /** A report grows with its stages. This keeps the cost of polling independent of the plan. */
     private static final long MIN_POLL_MILLIS_PER_STAGE = 2;
+
+    @FunctionalInterface
+    public interface ReportListener {
+        void handleReport(JobReport report) throws IOException, InterruptedException;
+    }
 
     private final LeaderConnection connection;
 
@@ -80,6 +86,13 @@ public final class ApiClient implements AutoCloseable {
         return getMessage(formatJobPath(jobId), JobReport.newBuilder()).build();
     }
 
+    public AttemptPage listAttempts(String jobId, double sinceEpochSeconds)
+            throws IOException, InterruptedException {
+        String query = String.format(Locale.ROOT, "?since_epoch_seconds=%.6f", sinceEpochSeconds);
+        return getMessage(formatJobPath(jobId) + "/attempts" + query, AttemptPage.newBuilder())
+                .build();
+    }
+
     public JobList listJobs() throws IOException, InterruptedException {
         return getMessage("/v1/jobs", JobList.newBuilder()).build();
     }
@@ -115,13 +128,12 @@ public final class ApiClient implements AutoCloseable {
      * Passes the job's report to {@code listener} periodically, and returns the last one. Its state
      * is terminal unless {@code timeout} expired.
      */
-    public JobReport awaitJob(
-            String jobId, @Nullable Duration timeout, Consumer<JobReport> listener)
+    public JobReport awaitJob(String jobId, @Nullable Duration timeout, ReportListener listener)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         JobReport report = getJob(jobId);
         while (true) {
-            listener.accept(report);
+            listener.handleReport(report);
             boolean isExpired =
                     timeout != null && System.nanoTime() - startNanos >= timeout.toNanos();
             if (isExpired || JobStates.isTerminal(report.getState())) {

@@ -1,6 +1,7 @@
 package io.spotline.cli.display;
 
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageBreakdown;
 import io.spotline.protocol.message.StageReport;
 import java.io.PrintWriter;
 import java.util.BitSet;
@@ -12,12 +13,14 @@ import java.util.List;
  */
 public final class ProgressDisplay implements AutoCloseable {
     private static final int MAX_ACTIVE_STAGE_COUNT = 12;
+    private static final double MIN_EXPLAINED_STAGE_SECONDS = 2;
     private static final String DISABLE_LINE_WRAP = "\033[?7l";
     private static final String ENABLE_LINE_WRAP = "\033[?7h";
 
     private final PrintWriter writer;
     private final boolean isTerminal;
     private final BitSet printedStageIndexes = new BitSet();
+    private final BitSet explainedStageIndexes = new BitSet();
     private String printedState = "";
     private int printedWarningCount;
     private long tableLineCount;
@@ -40,6 +43,7 @@ public final class ProgressDisplay implements AutoCloseable {
                         Formats.formatCount(stage.getRecordCount()));
             }
         }
+        printBreakdowns(report);
         String state = JobFormats.formatState(report);
         if (!state.equals(printedState)) {
             printedState = state;
@@ -58,6 +62,25 @@ public final class ProgressDisplay implements AutoCloseable {
             drawTable(report);
         }
         writer.flush();
+    }
+
+    private void printBreakdowns(JobReport report) {
+        for (StageBreakdown stage : report.getBreakdown().getStagesList()) {
+            int index = stage.getStageIndex();
+            double endSeconds = stage.getTimes().getEndSeconds();
+            if (index < report.getStagesCount()
+                    && report.getStages(index).getEndSeconds() > 0
+                    && endSeconds - stage.getTimes().getStartSeconds()
+                            >= MIN_EXPLAINED_STAGE_SECONDS
+                    && !explainedStageIndexes.get(index)) {
+                explainedStageIndexes.set(index);
+                writer.printf(
+                        "%9s  stage %d took %s%n",
+                        Formats.formatSeconds(endSeconds),
+                        index,
+                        BreakdownFormats.formatStageLine(stage));
+            }
+        }
     }
 
     @Override

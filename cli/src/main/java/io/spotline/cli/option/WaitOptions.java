@@ -26,8 +26,14 @@ public final class WaitOptions {
     private boolean isQuiet;
 
     /** Shows progress and any failure on standard error, and returns the last report. */
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
     public JobReport awaitJob(ApiClient client, String jobId)
+            throws IOException, InterruptedException {
+        return awaitJob(client, jobId, _ -> {});
+    }
+
+    /** Also passes each report to {@code listener}, the last one included. */
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
+    public JobReport awaitJob(ApiClient client, String jobId, ApiClient.ReportListener listener)
             throws IOException, InterruptedException {
         Console console = System.console();
         boolean isTerminal =
@@ -38,7 +44,14 @@ public final class WaitOptions {
                         : new PrintWriter(System.err, false, System.err.charset());
         JobReport report;
         try (ProgressDisplay display = new ProgressDisplay(writer, isTerminal)) {
-            report = client.awaitJob(jobId, timeout, display::showReport);
+            report =
+                    client.awaitJob(
+                            jobId,
+                            timeout,
+                            current -> {
+                                display.showReport(current);
+                                listener.handleReport(current);
+                            });
         }
         System.err.print(JobFormats.formatFailure(report));
         if (getExitCode(report) == ExitCode.TIMEOUT) {

@@ -9,6 +9,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
+import io.spotline.cli.display.BreakdownFormats;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.Table;
@@ -96,6 +97,7 @@ public final class SimulateCommand implements Callable<Integer> {
         output.printResult(
                 result.report(),
                 JobFormats.formatSummary(result.report())
+                        + BreakdownFormats.formatBreakdown(result.report())
                         + "\nObserved by the simulator:\n"
                         + formatMeasurements(result.measurements()));
         String state = result.report().getState();

@@ -1,5 +1,6 @@
 package io.spotline.cli.simulate;
 
+import io.spotline.protocol.message.TimeBreakdown;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -39,6 +40,17 @@ class SimulateCommandTest {
         assertThat(first.getStagesCount()).isEqualTo(45);
         assertThat(ExperimentFiles.readReport(secondPath).getWallSeconds())
                 .isCloseTo(first.getWallSeconds(), withinPercentage(10));
+    }
+
+    @Test
+    void breakdownAgreesWithTheWorkersOwnTimes() throws IOException {
+        Path path = directory.resolve("report.json");
+        assertThat(runCommand("simulate --trace=none --data-scale=1e-4 --workers=8 --cores=1", "--report=" + path)).isZero();
+
+        JobReport report = ExperimentFiles.readReport(path);
+        TimeBreakdown times = report.getBreakdown().getTimes();
+        assertThat(report.getBreakdown().getStagesCount()).isEqualTo(45);
+        assertThat(times.getSlotCount() * times.getComputingSeconds()).isCloseTo(report.getComputeSeconds(), withinPercentage(3));
     }
 
     @Test

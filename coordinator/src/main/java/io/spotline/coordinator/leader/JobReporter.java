@@ -5,6 +5,7 @@ import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
 import io.spotline.protocol.message.JobReport;
@@ -249,6 +250,16 @@ final class JobReporter {
                 .setSubmittedEpochSeconds(submission.getTimeMicros() / MICROS_PER_SECOND)
                 .setWallSeconds(elapsedMicros / MICROS_PER_SECOND)
                 .build();
+    }
+
+    AttemptPage listAttempts(long jobId, long startMicros)
+            throws IOException, InterruptedException {
+        if (leader.getState().findJob(jobId).isEmpty()) {
+            throw createNotFoundException(jobId);
+        }
+        return leader.queryScheduler(
+                (scheduler, nowMicros) -> scheduler.listAttempts(jobId, startMicros, nowMicros),
+                AttemptPage.getDefaultInstance());
     }
 
     JobLog createLog(long jobId) throws RequestRefusedException {

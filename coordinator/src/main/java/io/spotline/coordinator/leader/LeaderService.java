@@ -7,6 +7,7 @@ import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobList;
@@ -163,6 +164,12 @@ public final class LeaderService {
     public JobList listJobs() throws IOException, InterruptedException {
         confirmState();
         return JobList.newBuilder().addAllJobs(reporter.listLoggedSummaries()).build();
+    }
+
+    public AttemptPage listAttempts(long jobId, double sinceEpochSeconds)
+            throws IOException, InterruptedException {
+        confirmState();
+        return reporter.listAttempts(jobId, Math.round(sinceEpochSeconds * 1e6));
     }
 
     public JobLog getJobLog(long jobId) throws IOException, InterruptedException {

@@ -21,6 +21,7 @@ import java.util.Objects;
 
 /** Parses the parameters and the body of one request. */
 final class ApiRequest {
+    static final String SINCE_PARAMETER = "since_epoch_seconds";
     static final String WAIT_PARAMETER = "wait_seconds";
     private static final int MAX_WAIT_SECONDS = 600;
 
@@ -57,16 +58,21 @@ final class ApiRequest {
     }
 
     Duration getWaitTime() throws RequestRefusedException {
+        return Duration.ofMillis(
+                (long) (Math.min(getSeconds(WAIT_PARAMETER), MAX_WAIT_SECONDS) * 1000));
+    }
+
+    /** Returns the value of {@code parameter}, the route's only one, or 0 without a query. */
+    double getSeconds(String parameter) throws RequestRefusedException {
         String query = exchange.getRequestURI().getQuery();
         if (query == null || query.isEmpty()) {
-            return Duration.ZERO;
+            return 0;
         }
-        if (!query.matches(WAIT_PARAMETER + "=\\d+(\\.\\d+)?")) {
+        if (!query.matches(parameter + "=\\d+(\\.\\d+)?")) {
             throw ErrorCode.INVALID_REQUEST.createException(
-                    "invalid query '%s'; expected %s=SECONDS".formatted(query, WAIT_PARAMETER));
+                    "invalid query '%s'; expected %s=SECONDS".formatted(query, parameter));
         }
-        double seconds = Double.parseDouble(query.substring(query.indexOf('=') + 1));
-        return Duration.ofMillis((long) (Math.min(seconds, MAX_WAIT_SECONDS) * 1000));
+        return Double.parseDouble(query.substring(query.indexOf('=') + 1));
     }
 
     <B extends Message.Builder> B parseBody(B builder) throws IOException {

@@ -16,6 +16,7 @@ import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.coordinator.web.WebPage;
+import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.message.JobList;
@@ -88,6 +89,16 @@ final class ApiRoutes {
                 null,
                 JobReport.getDescriptor(),
                 request -> getLeader().getJob(request.getJobId(), request.getWaitTime()));
+        addJsonRoute(
+                "GET /v1/jobs/{job_id}/attempts?" + ApiRequest.SINCE_PARAMETER,
+                "Returns a page of the job's attempts that have ended under the current leader.",
+                null,
+                AttemptPage.getDescriptor(),
+                request ->
+                        getLeader()
+                                .listAttempts(
+                                        request.getJobId(),
+                                        request.getSeconds(ApiRequest.SINCE_PARAMETER)));
         addJsonRoute(
                 "POST /v1/jobs/{job_id}/cancel",
                 "Cancels a job whose commit has not been decided.",

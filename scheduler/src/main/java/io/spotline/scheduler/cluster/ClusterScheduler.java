@@ -250,6 +250,7 @@ public final class ClusterScheduler implements Scheduler {
     private void startLeading() {
         if (!hasStarted) {
             hasStarted = true;
+            ledger.startLog();
             long nowMicros = outbox.getNowMicros();
             schedulerId = nowMicros * 31 + config.leaderEpoch();
             estimator.resumeObservation(nowMicros);

@@ -33,7 +33,9 @@ final class StageAccount {
     private final Deque<EndedAttempt> lastAttempts = new ArrayDeque<>();
     private final BitSet interruptedTasks = new BitSet();
     private final PhaseValues succeededPhaseMicros = new PhaseValues();
+    private final PhaseValues firstAttemptPhaseMicros = new PhaseValues();
     private int succeededCount;
+    private int firstAttemptCount;
     private long lastResultMicros;
     private long lastFirstLeaseMicros;
     private int computingCount;
@@ -72,6 +74,10 @@ final class StageAccount {
             lastResultMicros = record.changeMicros;
             succeededCount++;
             succeededPhaseMicros.addValues(record.phaseMicros);
+            if (record.kind == Kind.FIRST) {
+                firstAttemptCount++;
+                firstAttemptPhaseMicros.addValues(record.phaseMicros);
+            }
         } else {
             interruptedTasks.set(record.partitionIndex);
         }
@@ -121,12 +127,16 @@ final class StageAccount {
         if (record.kind != Kind.FIRST && lastFirstLeaseMicros != 0) {
             proposeDelay(report, "late_lease", record.leaseMicros - lastFirstLeaseMicros);
         }
+        // Released ranges are short, and would make every first attempt seem slow.
+        boolean isFirst = record.kind == Kind.FIRST && firstAttemptCount > 0;
+        PhaseValues totalMicros = isFirst ? firstAttemptPhaseMicros : succeededPhaseMicros;
+        int attemptCount = isFirst ? firstAttemptCount : Math.max(1, succeededCount);
         for (Phase phase : Phase.values()) {
             proposeDelay(
                     report,
                     AttemptRecord.formatConstant(phase),
                     record.phaseMicros.getValue(phase)
-                            - succeededPhaseMicros.getValue(phase) / Math.max(1, succeededCount));
+                            - totalMicros.getValue(phase) / attemptCount);
         }
         return report;
     }

@@ -54,6 +54,11 @@ public final class TimeLedger {
         this.outbox = outbox;
     }
 
+    /** Call at the start of this leader's tenure. */
+    public void startLog() {
+        log.startLog(outbox.getNowMicros());
+    }
+
     /** Call once the previous leader's workers are no longer awaited. Idempotent. */
     public void startObservation() {
         if (isObserving) {
@@ -61,7 +66,6 @@ public final class TimeLedger {
         }
         isObserving = true;
         long nowMicros = outbox.getNowMicros();
-        log.startLog(accountsByJob.isEmpty() ? 0 : nowMicros);
         updateWorkers();
         for (JobAccount account : accountsByJob.values()) {
             account.resumeObservation(fleetSlotCount, nowMicros);
