@@ -1,6 +1,5 @@
 package io.spotline.cli.simulate;
 
-import io.spotline.protocol.message.TimeBreakdown;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -10,6 +9,7 @@ import io.spotline.cli.ExitCode;
 import io.spotline.cli.Main;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.TimeBreakdown;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,12 +45,17 @@ class SimulateCommandTest {
     @Test
     void breakdownAgreesWithTheWorkersOwnTimes() throws IOException {
         Path path = directory.resolve("report.json");
-        assertThat(runCommand("simulate --trace=none --data-scale=1e-4 --workers=8 --cores=1", "--report=" + path)).isZero();
+        assertThat(
+                        runCommand(
+                                "simulate --trace=none --data-scale=1e-4 --workers=8 --cores=1",
+                                "--report=" + path))
+                .isZero();
 
         JobReport report = ExperimentFiles.readReport(path);
         TimeBreakdown times = report.getBreakdown().getTimes();
         assertThat(report.getBreakdown().getStagesCount()).isEqualTo(45);
-        assertThat(times.getSlotCount() * times.getComputingSeconds()).isCloseTo(report.getComputeSeconds(), withinPercentage(3));
+        assertThat(times.getSlotCount() * times.getComputingSeconds())
+                .isCloseTo(report.getComputeSeconds(), withinPercentage(3));
     }
 
     @Test

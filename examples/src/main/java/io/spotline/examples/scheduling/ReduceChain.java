@@ -19,7 +19,7 @@ import java.util.HexFormat;
  */
 public final class ReduceChain implements Job {
     /** The words by which a payload is shorter than in HashChain, to offset the amounts' bytes. */
-    private static final int OFFSET_WORD_COUNT = 5;
+    private static final int OFFSET_WORD_COUNT = 2;
 
     private static final long[] NO_PAYLOAD = {};
 
