@@ -1,0 +1,222 @@
+"""The store shard, the coordinators or the worker of one machine, and its resource counters."""
+
+import contextlib
+import os
+import re
+import socket
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from fleet_events import EventClient
+from fleet_settings import HASHING_JOBS, TRACE_PROFILES, Fleet, Run
+
+INPUT_BUCKET = "input"
+CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+STOP_TIMEOUT_SECONDS = 15
+
+
+def read_counters() -> dict[str, float]:
+    """Returns this machine's CPU seconds by kind and by thread, and its traffic by interface."""
+    ticks = Path("/proc/stat").read_text().split()[1:]
+    counters = {
+        f"{name}_seconds": int(count) / os.sysconf("SC_CLK_TCK")
+        for name, count in zip(CPU_FIELDS, ticks)
+    }
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        interface, byte_count, packet_count = line.replace(":", " ").split()[:3]
+        counters[f"{interface}_received_bytes"] = int(byte_count)
+        counters[f"{interface}_received_packets"] = int(packet_count)
+    return counters | read_thread_seconds()
+
+
+def read_thread_seconds() -> dict[str, float]:
+    """Returns the CPU seconds of this machine's live threads, by name without its number."""
+    seconds_by_name: dict[str, float] = defaultdict(float)
+    for process_id in filter(str.isdigit, os.listdir("/proc")):
+        # A process can end at any time.
+        with contextlib.suppress(OSError):
+            for thread_directory in Path(f"/proc/{process_id}/task").iterdir():
+                stat = (thread_directory / "stat").read_text(errors="replace")
+                name, _, fields = stat.partition("(")[2].rpartition(")")
+                ticks = sum(map(int, fields.split()[11:13]))
+                key = "thread:" + re.sub(r"[-#/:\d]+$", "", name)
+                seconds_by_name[key] += ticks / os.sysconf("SC_CLK_TCK")
+    return seconds_by_name
+
+
+@contextlib.contextmanager
+def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen[str]]:
+    """Runs `command` until the end of the block."""
+    with log_path.open("a") as log:
+        process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True
+        )
+    try:
+        yield process
+    finally:
+        process.terminate()
+        try:
+            process.wait(STOP_TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            process.wait()
+
+
+def measure_run(
+    fleet: Fleet, events: EventClient, run: Run, drivers: list[subprocess.Popen[str]]
+) -> dict[str, Any]:
+    """Passes the start time to the chaos `drivers`, and returns the counters' increase."""
+    start_time = events.wait_for_value(f"{run.name}/start")
+    for driver in drivers:
+        assert driver.stdin is not None
+        # The run goes on without a driver that has failed.
+        with contextlib.suppress(BrokenPipeError):
+            driver.stdin.write(f"{start_time}\n")
+            driver.stdin.close()
+    start_counters = read_counters()
+    events.wait_for_value(f"{run.name}/end")
+    return {
+        "host": fleet.get_host(fleet.machine_index),
+        "has_failed": any(driver.poll() is not None for driver in drivers),
+    } | {
+        name: round(increase, 2)
+        for name, value in read_counters().items()
+        if (increase := value - start_counters.get(name, 0)) >= 0.1
+    }
+
+
+def get_time_scale(events: EventClient, run: Run) -> float:
+    if run.time_scale_from:
+        return float(events.wait_for_value(f"{run.name}/time-scale"))
+    return run.time_scale
+
+
+def create_store_command(fleet: Fleet, run: Run, time_scale: float) -> list[str]:
+    """Runs with equal caps get equal commands, so the store keeps running between them."""
+    shard_index = fleet.machine_index
+    buckets = [other.get_bucket() for other in fleet.runs]
+    command = [
+        str(fleet.installation / "bin/spotline"),
+        "store",
+        f"--data-directory={fleet.work_directory / f'store-{shard_index}'}",
+        f"--host={fleet.get_host(shard_index)}",
+        f"--port={fleet.get_store_port(shard_index)}",
+        *(f"--bucket={bucket}" for bucket in [INPUT_BUCKET, *buckets]),
+    ]
+    if time_scale:
+        cap = run.compute_store_cap(fleet.slot_count, time_scale) / fleet.store_count
+        command += [f"--bandwidth={bucket}={cap}" for bucket in buckets]
+        command += [f"--latency={0.1 / time_scale:.6f}"]
+        if run.job not in HASHING_JOBS:
+            command += [f"--bandwidth={INPUT_BUCKET}={10 * cap}"]
+    return command
+
+
+def wait_for_store(fleet: Fleet, store: subprocess.Popen[str], log_path: Path) -> None:
+    shard_index = fleet.machine_index
+    address = (fleet.get_host(shard_index), fleet.get_store_port(shard_index))
+    while store.poll() is None:
+        with contextlib.suppress(OSError), socket.create_connection(address, 1):
+            return
+        time.sleep(0.1)
+    raise RuntimeError(f"the store has exited; see {log_path}")
+
+
+def run_store(fleet: Fleet, events: EventClient) -> None:
+    """Restarts this machine's shard only for other caps, once all outputs are downloaded."""
+    log_path = fleet.work_directory / f"store-{fleet.machine_index}.log"
+    with contextlib.ExitStack() as store_scope:
+        current_command: list[str] = []
+        for run_index, run in enumerate(fleet.runs):
+            command = create_store_command(fleet, run, get_time_scale(events, run))
+            if command != current_command:
+                for earlier in fleet.runs[:run_index]:
+                    events.wait_for_value(f"{earlier.name}/downloaded")
+                store_scope.close()
+                store = store_scope.enter_context(run_process(command, log_path))
+                wait_for_store(fleet, store, log_path)
+                current_command = command
+            events.publish_value(f"{run.name}/store/{fleet.machine_index}", True)
+            counters = measure_run(fleet, events, run, [])
+            events.publish_value(f"{run.name}/machine/{fleet.machine_index}", counters)
+        for run in fleet.runs:
+            events.wait_for_value(f"{run.name}/downloaded")
+
+
+def prepare_trace(fleet: Fleet, run: Run) -> Path:
+    """All builds replay the traces of the default installation."""
+    if run.trace not in ["none", *TRACE_PROFILES]:
+        return Path(run.trace)
+    name = f"{run.trace}-{run.seed}-{run.jitter_seconds}-{fleet.machine_index}.csv"
+    path = fleet.work_directory / name
+    if run.trace == "none":
+        path.write_text("time_s,event,target,value\n")
+    elif not path.exists():
+        command = [str(fleet.installation / "bin/spotline"), "trace", run.trace]
+        command += [f"--seed={run.seed}", f"--burst-jitter-s={run.jitter_seconds}"]
+        path.write_bytes(subprocess.check_output(command))
+    return path
+
+
+def list_role_options(fleet: Fleet, run: Run) -> dict[str, list[str]]:
+    """Returns the options of each chaos driver of this machine, by process name."""
+    slot_index = fleet.machine_index - fleet.first_worker_index
+    if slot_index >= 0:
+        return {
+            f"worker-{slot_index}": [
+                f"--slots={slot_index}",
+                f"--cores={fleet.core_count}",
+                f"--worker-option=--host={fleet.get_host(fleet.machine_index)}",
+                f"--worker-option=--port={fleet.base_port + 1000 + slot_index}",
+            ]
+        }
+    return {
+        f"coordinator-{index}": [
+            "--slots=none",
+            f"--coordinator-address={address}",
+            f"--store=s3://{run.get_bucket()}/cluster",
+        ]
+        for index, address in enumerate(fleet.list_coordinators(run))
+        if fleet.get_coordinator_machine(index) == fleet.machine_index
+    }
+
+
+def create_driver_command(
+    fleet: Fleet, run: Run, directory: Path, time_scale: float
+) -> list[str]:
+    return [
+        run.get_launcher(),
+        "chaos",
+        *fleet.list_connection_options(run),
+        f"--trace={prepare_trace(fleet, run)}",
+        f"--time-scale={time_scale or 1}",
+        "--start-time=-",
+        f"--work-directory={directory}",
+        f"--keep-logs={directory}",
+        *run.chaos_options,
+    ]
+
+
+def run_members(fleet: Fleet, events: EventClient) -> None:
+    """Starts this machine's worker or coordinators anew for each run, under a chaos driver."""
+    is_worker = fleet.machine_index >= fleet.first_worker_index
+    for run in fleet.runs:
+        time_scale = get_time_scale(events, run)
+        with contextlib.ExitStack() as driver_scope:
+            drivers = []
+            for process_name, role_options in list_role_options(fleet, run).items():
+                directory = fleet.create_directory(run, process_name)
+                command = create_driver_command(fleet, run, directory, time_scale)
+                process = run_process(command + role_options, directory / "chaos.log")
+                drivers.append(driver_scope.enter_context(process))
+            counters = measure_run(fleet, events, run, drivers)
+            # Workers restart at once, while the client still reads the report.
+            if not is_worker:
+                events.wait_for_value(f"{run.name}/collected")
+            for driver in drivers:
+                driver.terminate()
+            events.publish_value(f"{run.name}/machine/{fleet.machine_index}", counters)
