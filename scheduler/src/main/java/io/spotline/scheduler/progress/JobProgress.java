@@ -18,9 +18,12 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
 public final class JobProgress {
+    private final Map<JobRun, Failure> unproposedFailuresByJob = new HashMap<>();
     private final Lineage lineage;
     private final TimeLedger ledger;
     private final Outbox outbox;
@@ -33,6 +36,7 @@ public final class JobProgress {
 
     /** A stage's completion and its consumers' layouts share one batch, and so one round trip. */
     public void proposeRecords(JobRun job) {
+        proposeFailure(job);
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
             if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
                 // A layout without tasks also completes the stage.
@@ -82,9 +86,20 @@ public final class JobProgress {
         }
     }
 
+    /**
+     * Stops the job's work. Its end is proposed in the next pass, which a new leader runs only once
+     * the workers have reported their compute time.
+     */
     public void failJob(JobRun job, Failure failure) {
         if (!job.isEnding) {
             job.isEnding = true;
+            unproposedFailuresByJob.put(job, failure);
+        }
+    }
+
+    private void proposeFailure(JobRun job) {
+        Failure failure = unproposedFailuresByJob.remove(job);
+        if (failure != null) {
             JobReport report =
                     JobReports.createReport(job, ledger, outbox.getNowMicros())
                             .setState(JobStates.FAILED)
@@ -158,6 +173,7 @@ public final class JobProgress {
     }
 
     public void applyEnd(JobRun job) {
+        unproposedFailuresByJob.remove(job);
         job.isEnding = true;
     }
 

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,28 @@ class FailoverTest {
         cluster.replaceLeader();
 
         assertThat(cluster.createReport().getCorruptCheckpointPartitionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void includesLaterRegistrationsInComputeTimeOfJobThatFailsDuringTheWait() {
+        ScriptedCluster.Lease lease = cluster.leases.getFirst();
+        PartitionInfo.Builder result =
+                PartitionInfo.newBuilder()
+                        .setKey(lease.task().getKey())
+                        .setObjectId(1)
+                        .setComputeMicros(9_000_000);
+        PartitionInfo.Builder otherDigest =
+                PartitionInfo.newBuilder()
+                        .setKey(lease.task().getKey().toBuilder().setStageIndex(0))
+                        .setDigest(2);
+        cluster.replaceLeader();
+
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(otherDigest));
+        cluster.registerWorker(cluster.createRegistration(2, 1).addPartitions(result));
+
+        JobReport report = cluster.findFinalReport().orElseThrow();
+        assertThat(report.getFailure().getMessage()).contains("nondeterministic");
+        assertThat(report.getComputeSeconds()).isGreaterThan(9);
     }
 
     private void assertSecondWorkerIsAwaited() {
