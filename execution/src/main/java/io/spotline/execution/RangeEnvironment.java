@@ -18,6 +18,9 @@ public interface RangeEnvironment {
 
     PositionGate getGate();
 
+    /** Returns the raw bytes that one piece may have. */
+    long getMaxPieceBytes();
+
     /** Takes the finished piece {@code info} from the output path, which is then written again. */
     void storePiece(PartitionInfo info) throws IOException;
 

@@ -110,8 +110,8 @@ public final class RandomlyDividedJob implements LoadedJob {
             if (pieces.get(index - 1).digests.getBeforeEnd()
                     != pieces.get(index).digests.getBeforeFirst()) {
                 throw new TaskFailedException(
-                        FailureKind.FAILURE_KIND_INPUT_MISMATCH,
-                        Failure.getDefaultInstance(),
+                        FailureKind.FAILURE_KIND_INDIVISIBLE,
+                        Failure.newBuilder().setMessage(Positions.INPUT_MISMATCH_REASON).build(),
                         null);
             }
         }
@@ -162,6 +162,11 @@ public final class RandomlyDividedJob implements LoadedJob {
             pieces.add(new StoredPiece(readBlocks(outputFile), info.getInputDigests()));
             pieceCount.addAndGet(info.getRecordCount() > 0 ? 1 : 0);
             requestBoundary();
+        }
+
+        @Override
+        public long getMaxPieceBytes() {
+            return Long.MAX_VALUE;
         }
 
         @Override

@@ -16,6 +16,13 @@ public final class Positions {
 
     private static final int KEY_POSITION_BITS = 32;
 
+    /** Why a stage runs undivided after the input digests of two ranges have differed. */
+    public static final String INPUT_MISMATCH_REASON =
+            "two attempts of a task produced different records, or the same ones in another order";
+
+    /** The pieces of a task, or those of a stage on one worker, get this part of a disk budget. */
+    public static final int PIECE_DISK_BUDGET_DIVISOR = 4;
+
     private Positions() {}
 
     public static PositionRange createRange(long first, long end) {

@@ -21,6 +21,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private PartitionWriter file;
     private long firstPosition;
     private long recordCount;
+    private long pieceBytes;
 
     public PieceOutput(TaskContext task, RangeEnvironment environment, Class<T> type) {
         this.task = task;
@@ -95,12 +96,19 @@ public final class PieceOutput<T> extends Operator<T> {
         file.close();
         firstPosition = endPosition;
         recordCount = 0;
+        pieceBytes = 0;
         return info;
     }
 
     private void flushBuffer() throws IOException {
         // Also fails after an error of a later operator that a function has caught.
         task.checkFailure();
+        pieceBytes += buffer.getPosition();
+        if (pieceBytes > environment.getMaxPieceBytes()) {
+            throw task.recordIndivisibility(
+                    "a piece exceeds maxPieceBytes=%d, which follows from the worker's --disk-budget"
+                            .formatted(environment.getMaxPieceBytes()));
+        }
         file.appendRecords(0, buffer.getBuffer(), 0, buffer.getPosition());
         buffer.setPosition(0);
     }

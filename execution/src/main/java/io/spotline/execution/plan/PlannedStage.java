@@ -14,6 +14,8 @@ import io.spotline.execution.plan.DivisionPlan.Gate;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -77,7 +79,10 @@ record PlannedStage(
         chain.finishOperators(laterCount);
         long endPosition = range.getGate().closeRange();
         if (endPosition < 0) {
-            throw task.recordIndivisibility("a split overtook the item that was running");
+            throw task.recordFailure(
+                    FailureKind.FAILURE_KIND_PREEMPTED,
+                    Failure.newBuilder().setMessage("A split overtook the item that was running"),
+                    null);
         }
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();

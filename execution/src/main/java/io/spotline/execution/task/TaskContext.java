@@ -6,6 +6,7 @@ import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.codec.UnsupportedDataException;
 import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
@@ -127,12 +128,7 @@ public final class TaskContext {
             RangeEnvironment.Pieces pieces = range.awaitPieces();
             if (pieces.firstInputDigest()
                     != range.getGate().getInputDigester().finishRange().getBeforeEnd()) {
-                throw recordFailure(
-                        FailureKind.FAILURE_KIND_INPUT_MISMATCH,
-                        Failure.newBuilder()
-                                .setMessage(
-                                        "The head's input digest differs from that of the first piece"),
-                        null);
+                throw recordIndivisibility(Positions.INPUT_MISMATCH_REASON);
             }
             return pieces.segments().stream().map(piece -> new SegmentReader(this, piece)).toList();
         } catch (IOException exception) {

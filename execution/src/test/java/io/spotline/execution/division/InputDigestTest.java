@@ -14,6 +14,7 @@ import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.source.TextFormat;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.FailureKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,11 +106,12 @@ class InputDigestTest {
         try (RandomlyDividedJob divided =
                 new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
             assertThatThrownBy(() -> TestJobs.runJob(divided, TestJobs.LARGE_BUDGET))
+                    .hasMessage(Positions.INPUT_MISMATCH_REASON)
                     .isInstanceOfSatisfying(
                             TaskFailedException.class,
                             failure ->
                                     assertThat(failure.getKind())
-                                            .isEqualTo(FailureKind.FAILURE_KIND_INPUT_MISMATCH));
+                                            .isEqualTo(FailureKind.FAILURE_KIND_INDIVISIBLE));
         }
     }
 }

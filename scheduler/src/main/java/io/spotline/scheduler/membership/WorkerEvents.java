@@ -206,12 +206,8 @@ public final class WorkerEvents {
         attempts.removeAttempt(attempt);
         job.addRecomputedMicros(result.getComputeMicros());
         if (result.getKind() == FailureKind.FAILURE_KIND_INDIVISIBLE) {
-            outbox.logMessage(
-                    job.id, attempt.task + " runs undivided: " + result.getFailure().getMessage());
-            divisions.forbidDivision(attempt.task);
-        } else if (result.getKind() == FailureKind.FAILURE_KIND_INPUT_MISMATCH) {
-            divisions.handleInputMismatch(attempt.task);
-        } else {
+            divisions.forbidDivision(attempt.task, result.getFailure().getMessage());
+        } else if (!(result.getOutOfMemory() && divisions.handleOutOfMemory(attempt))) {
             failures.recordFailure(attempt, result.getKind(), result.getFailure());
         }
     }

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.progress;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.JobReport;
@@ -21,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the ranges and pieces of divided tasks, and sends each head its pieces. */
@@ -120,9 +123,36 @@ public final class Divisions {
         if (isUseful
                 && !divideTask(task)
                         .recordInputDigests(info.getPieceRange(), info.getInputDigests())) {
-            handleInputMismatch(task);
+            forbidDivision(task, Positions.INPUT_MISMATCH_REASON);
         }
-        storePiece(isUseful ? task.division : null, info, worker);
+        Division division = isUseful ? task.division : null;
+        storePiece(division, info, worker);
+        if (division != null && exceedsDiskBudget(division, worker)) {
+            forbidDivision(task, "its pieces need over a quarter of a worker's disk budget");
+        }
+    }
+
+    /**
+     * Pieces hold records before a combiner, so they can be many times the size of the output. A
+     * head fetches all of its task's, and {@code worker} may hold those of many tasks.
+     */
+    private boolean exceedsDiskBudget(Division division, WorkerState worker) {
+        long maxBytes = worker.diskBudgetBytes / Positions.PIECE_DISK_BUDGET_DIVISOR;
+        return sumOutputBytes(division.getPieces().stream()) > maxBytes
+                || (worker.storedBytes > maxBytes
+                        && sumOutputBytes(
+                                        dividedTasks.stream()
+                                                .filter(task -> task.stage == division.task.stage)
+                                                .map(task -> Objects.requireNonNull(task.division))
+                                                .flatMap(other -> other.getPieces().stream())
+                                                .filter(piece -> piece.holders.contains(worker)))
+                                > maxBytes);
+    }
+
+    private static long sumOutputBytes(Stream<Piece> pieces) {
+        return pieces.filter(piece -> piece.range != null)
+                .mapToLong(piece -> piece.storedBytes)
+                .sum();
     }
 
     private @Nullable Piece storePiece(
@@ -148,28 +178,51 @@ public final class Divisions {
     }
 
     /**
-     * Call when two attempts of {@code task} have seen different items before the same position.
-     * The other tasks of its stage run the same code, so their divisions end too.
+     * Repeats {@code task} as one attempt. Its stage's other tasks run the same code, so they
+     * follow.
      */
-    public void handleInputMismatch(Task task) {
+    public void forbidDivision(Task task, String reason) {
         StageRun stage = task.stage;
         outbox.logMessage(
                 stage.job.id,
-                "%s runs undivided: two attempts of partition %d produced different records, or the same ones in another order, in the operators %s"
-                        .formatted(stage, task.index, stage.plan.getOperatorNamesList()));
-        stage.hasInputMismatch = true;
-        forbidDivision(task);
+                "%s runs undivided: %s (partition %d)".formatted(stage, reason, task.index));
+        stage.isDivisionForbidden = true;
+        restartUndivided(task);
         dividedTasks.stream()
                 .filter(other -> other.stage == stage)
                 .toList()
-                .forEach(this::forbidDivision);
+                .forEach(this::restartUndivided);
     }
 
-    /** Makes {@code task} run as one attempt from now on. */
-    public void forbidDivision(Task task) {
+    private void restartUndivided(Task task) {
         task.isIndivisible = true;
         task.attempts.forEach(attempts::cancelAttempt);
         endDivision(task);
+    }
+
+    /**
+     * Call when {@code attempt} has run out of heap. A count of positions and a waiting head keep
+     * state without a slot, which undivided tasks do not.
+     *
+     * @return whether a division has ended, so that a retry may succeed and the failure does not
+     *     count
+     */
+    public boolean handleOutOfMemory(Attempt attempt) {
+        List<Task> suspects =
+                Stream.concat(
+                                Stream.of(attempt),
+                                attempt.worker.attemptsById.values().stream()
+                                        .filter(other -> other.isAwaitingPieces))
+                        .map(suspect -> suspect.task)
+                        .toList();
+        boolean hasEndedDivision = false;
+        for (Task task : suspects) {
+            if (task.stage.isDivisible()) {
+                forbidDivision(task, attempt.worker + " ran out of heap");
+                hasEndedDivision = true;
+            }
+        }
+        return hasEndedDivision;
     }
 
     /** Brings gaps, demands and heads up to date. Also propagates the lineage's changes. */

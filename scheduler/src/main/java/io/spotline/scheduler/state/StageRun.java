@@ -38,8 +38,8 @@ public final class StageRun {
     /** The number of stages on the longest path to a sink. */
     public int depth;
 
-    /** Whether two attempts of one task have seen different items before the same position. */
-    public boolean hasInputMismatch;
+    /** Whether an attempt has shown that the tasks must run undivided. */
+    public boolean isDivisionForbidden;
 
     // Empty until the stage is resolved.
     public StageLayout layout = StageLayout.getDefaultInstance();
@@ -153,7 +153,7 @@ public final class StageRun {
     /** Returns whether several attempts may share one of the stage's tasks. */
     public boolean isDivisible() {
         return plan.getDivision() != DivisionKind.DIVISION_KIND_NONE
-                && !hasInputMismatch
+                && !isDivisionForbidden
                 && !job.submission.getDefinition().getVerifyDeterminism();
     }
 

@@ -244,7 +244,7 @@ class TaskDivisionTest {
     @Test
     void runsUndividedAfterTheHeadReportsAnInputMismatch() {
         PartitionInfo piece = finishPiece(helper, PIECE_ID, 50, 100);
-        cluster.failTask(head, FailureKind.FAILURE_KIND_INPUT_MISMATCH, "");
+        cluster.failTask(head, FailureKind.FAILURE_KIND_INDIVISIBLE, "");
 
         assertThat(cluster.deletedKeys).containsExactly(piece.getKey());
         assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
@@ -263,6 +263,32 @@ class TaskDivisionTest {
         assertThat(duplicate.workerId()).isNotEqualTo(head.workerId());
         assertThat(cluster.deletedKeys).containsExactly(head.task().getKey());
         assertThat(cluster.leases).map(Lease::getStageIndex).containsExactly(1);
+    }
+
+    @Test
+    void runsUndividedOnceThePiecesNeedTooMuchDiskSpace() {
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        PartitionInfo piece =
+                createPiece(PIECE_ID, createRange(50, 70)).toBuilder()
+                        .setStoredBytes(Long.MAX_VALUE / 2)
+                        .build();
+        event.getPieceStoredBuilder().setAttemptId(helper.task().getAttemptId()).setPiece(piece);
+        cluster.reportEvent(helper.workerId(), event);
+
+        assertThat(cluster.deletedKeys).containsExactly(piece.getKey());
+        assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
+    }
+
+    @Test
+    void runsUndividedAfterAnAttemptRunsOutOfHeap() {
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        event.getTaskFailedBuilder()
+                .setAttemptId(helper.task().getAttemptId())
+                .setOutOfMemory(true);
+        cluster.leases.remove(helper);
+        cluster.reportEvent(helper.workerId(), event);
+
+        assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
     }
 
     @Test

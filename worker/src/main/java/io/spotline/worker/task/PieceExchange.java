@@ -35,6 +35,7 @@ final class PieceExchange implements RangeEnvironment {
     private final TaskSpec spec;
     private final Path outputFile;
     private final SourceInput source;
+    private final int slotCount;
     private final PositionGate gate;
     private final Listener listener;
     private final CompletableFuture<Pieces> pieces = new CompletableFuture<>();
@@ -63,15 +64,15 @@ final class PieceExchange implements RangeEnvironment {
     }
 
     PieceExchange(
-            FetchContext context,
-            EventSink events,
+            TaskServices services,
             WorkerJob job,
             TaskSpec spec,
             Path outputFile,
             SourceInput source,
             Listener listener) {
-        this.context = context;
-        this.events = events;
+        context = services.fetchContext();
+        events = services.events();
+        slotCount = services.slots().getSlotCount();
         this.job = job;
         this.spec = spec;
         this.outputFile = outputFile;
@@ -83,6 +84,13 @@ final class PieceExchange implements RangeEnvironment {
     @Override
     public PositionGate getGate() {
         return gate;
+    }
+
+    @Override
+    public long getMaxPieceBytes() {
+        return context.partitions().getBudgetBytes()
+                / Positions.PIECE_DISK_BUDGET_DIVISOR
+                / slotCount;
     }
 
     /** Call in the slot, before the task's code. */

@@ -113,14 +113,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 stage.getDivision() == DivisionKind.DIVISION_KIND_NONE
                                 || job.getDefinition().getVerifyDeterminism()
                         ? null
-                        : new PieceExchange(
-                                services.fetchContext(),
-                                services.events(),
-                                job,
-                                spec,
-                                outputFile,
-                                source,
-                                this);
+                        : new PieceExchange(services, job, spec, outputFile, source, this);
     }
 
     @Override
@@ -486,6 +479,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                 TaskFailed.newBuilder()
                                         .setAttemptId(spec.getAttemptId())
                                         .setKind(failure.getKind())
+                                        .setOutOfMemory(
+                                                failure.getCause() instanceof OutOfMemoryError)
                                         .setFailure(
                                                 TaskFailures.truncateFailure(failure.getFailure())
                                                         .setStageName(stage.getName()))
