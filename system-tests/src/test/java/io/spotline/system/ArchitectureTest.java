@@ -39,6 +39,7 @@ class ArchitectureTest {
                     "scheduler",
                     "scheduler.state",
                     "scheduler.ledger",
+                    "scheduler.health",
                     "scheduler.lineage",
                     "scheduler.estimate",
                     "scheduler.report",

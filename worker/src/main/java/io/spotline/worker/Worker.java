@@ -29,6 +29,7 @@ import io.spotline.worker.task.CommandDispatcher;
 import io.spotline.worker.task.JvmOwnership;
 import io.spotline.worker.task.LeakMonitor;
 import io.spotline.worker.task.SlotPool;
+import io.spotline.worker.task.SpeedMeter;
 import io.spotline.worker.task.StoreClient;
 import io.spotline.worker.task.TaskServices;
 import java.io.IOException;
@@ -66,6 +67,7 @@ public final class Worker implements AutoCloseable {
     private final StoreClient store;
     private final SlotPool slots;
     private final LeakMonitor leaks;
+    private final SpeedMeter speedMeter;
     private final BroadcastRelay relay = new BroadcastRelay();
     private final NetworkMeter networkMeter = new NetworkMeter();
     private final PartitionServer server;
@@ -112,6 +114,7 @@ public final class Worker implements AutoCloseable {
                         config.memoryBudgetBytes(),
                         supervisor.getCrashRecord());
         leaks = new LeakMonitor(loop, slots, supervisor);
+        speedMeter = new SpeedMeter(loop, session, slots);
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
 
@@ -185,6 +188,7 @@ public final class Worker implements AutoCloseable {
         supervisor.getCrashRecord().beginRecord(workerId, partitions.getBudgetBytes());
         loop.postAction(session::connectCoordinators);
         networkMeter.startReports(loop, session, new ExternalCpuMeter(config.slotCount()));
+        speedMeter.startSampling();
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);
         loop.runBlocking(directory::deleteAbandonedDirectories);
@@ -365,6 +369,7 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void handleRegistrationSent() {
+            speedMeter.resetReports();
             if (!store.isReachable()) {
                 session.reportEvent(WorkerEvent.newBuilder().setStoreReachable(false));
             }
@@ -374,6 +379,9 @@ public final class Worker implements AutoCloseable {
         public void handleCommands(LeaderMessage message) {
             unreportedCrash = null;
             dispatcher.applyCommands(message);
+            if (message.getProbeSpeed()) {
+                speedMeter.startProbe();
+            }
             if (message.getReleased()) {
                 requestStop("the leader released it");
             }

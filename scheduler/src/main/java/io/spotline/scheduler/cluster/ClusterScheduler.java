@@ -31,6 +31,7 @@ import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
@@ -65,7 +66,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +101,7 @@ public final class ClusterScheduler implements Scheduler {
     private final InventoryQueue inventories;
     private final DiskReclaimer reclaimer;
     private final ProtectionPlanner planner;
-    private final FailureHandler failures;
+    private final HealthMonitor health;
     private final DeterminismVerifier verifier;
     private final TaskDispatcher dispatcher;
     private final Prefetcher prefetcher;
@@ -162,9 +162,10 @@ public final class ClusterScheduler implements Scheduler {
                 new ProtectionPlanner(
                         fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
 
-        failures = new FailureHandler(fleet, progress, outbox);
+        health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
+        FailureHandler failures = new FailureHandler(fleet, progress, health, outbox);
         verifier = new DeterminismVerifier(fleet, progress, outbox);
-        LeaseManager leases = new LeaseManager(attempts, failures, verifier, outbox);
+        LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
         prefetcher = new Prefetcher(fleet, leases, locations, outbox);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
@@ -206,6 +207,7 @@ public final class ClusterScheduler implements Scheduler {
                         checkpoints,
                         catalog,
                         failures,
+                        health,
                         outbox);
         jvms = new JvmAllocator(jobsById, fleet, outbox);
         WorkerRetirement retirement = new WorkerRetirement(fleet, attempts, lifecycle, outbox);
@@ -219,6 +221,7 @@ public final class ClusterScheduler implements Scheduler {
             case SchedulerEvent.WorkerReported(long workerId, WorkerReport report) -> {
                 WorkerState worker = fleet.findWorker(workerId);
                 if (worker != null) {
+                    worker.lastReportMicros = nowMicros;
                     report.getEventsList()
                             .forEach(workerEvent -> applyWorkerEvent(worker, workerEvent));
                 }
@@ -237,8 +240,10 @@ public final class ClusterScheduler implements Scheduler {
                 }
             }
             case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
-            case SchedulerEvent.StoreReachabilityChanged(boolean reachable) ->
-                    stalls.setStoreReachable(reachable);
+            case SchedulerEvent.StoreReachabilityChanged(boolean reachable) -> {
+                stalls.setStoreReachable(reachable);
+                health.recordLeaderStoreAccess(reachable);
+            }
         }
     }
 
@@ -315,16 +320,14 @@ public final class ClusterScheduler implements Scheduler {
             }
             case JVM_REQUEST -> jvms.applyRequest(worker, event.getJvmRequest());
             case NEEDS_FORWARDERS -> lifecycle.sendForwarders(worker);
-            case PEER_UNREACHABLE -> {
-                inventories.adoptCopies();
-                lifecycle.reportUnreachablePeer(worker, event.getPeerUnreachable());
-            }
+            case PEER_UNREACHABLE -> health.recordLinkFailure(worker, event.getPeerUnreachable());
+            case CPU_SPEED -> health.recordSpeed(worker, event.getCpuSpeed());
             case NOTICE -> {
                 lifecycle.startDrain(worker, event.getNotice());
                 planner.requestEvaluation();
             }
-            case STORE_REACHABLE -> stalls.setStoreReachableFrom(worker, event.getStoreReachable());
             case PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
+            case STORE_REACHABLE -> health.recordStoreAccess(worker, event.getStoreReachable());
         }
     }
 
@@ -401,6 +404,7 @@ public final class ClusterScheduler implements Scheduler {
         jobsById.put(job.id, job);
         ledger.addJob(job);
         accountant.billSubmission(job);
+        health.addJob(job);
         JobStart start = job.createJobStart();
         fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
         planner.requestEvaluation();
@@ -503,8 +507,8 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void runHousekeeping(long nowMicros) {
-        lifecycle.endExpiredQuarantines();
         jvms.reassignWorkers();
+        health.reviewWorkers(lifecycle);
         sizer.resizeFleet();
         lifecycle.releaseDrainedWorkers();
         ledger.updateWorkers();
@@ -604,17 +608,7 @@ public final class ClusterScheduler implements Scheduler {
                 .map(
                         worker ->
                                 JobReports.createWorkerStatus(
-                                        worker, findQuarantineReason(worker), nowMicros))
+                                        worker, health.findQuarantineReason(worker), nowMicros))
                 .toList();
-    }
-
-    private String findQuarantineReason(WorkerState worker) {
-        return worker.isQuarantined
-                ? "its peers cannot reach it"
-                : jobsById.values().stream()
-                        .map(job -> failures.findQuarantineReason(worker, job))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse("");
     }
 }

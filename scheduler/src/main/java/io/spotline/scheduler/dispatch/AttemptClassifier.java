@@ -132,6 +132,9 @@ public final class AttemptClassifier {
 
     private boolean isStraggling(Attempt attempt) {
         StageRun stage = attempt.task.stage;
+        if (attempt.worker.hasStoreQuarantine && stage.usesStore()) {
+            return true;
+        }
         long sinceMicros = attempt.progressMicros;
         if (attempt.isPartial() || isWorthDividing(attempt)) {
             // A split relieves a slow attempt, so only one without progress is duplicated.

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
@@ -16,6 +17,7 @@ import io.spotline.scheduler.state.TaskFailures;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Collections;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A revocation: a retry, which never counts.
  * </ul>
  *
- * <p>A worker that fails tasks which others then finish is quarantined, for that job only.
+ * <p>{@link HealthMonitor} is told of a worker that fails tasks which others then finish.
  */
 public final class FailureHandler {
     private static final int MAX_TASK_FAULT_COUNT = 3;
@@ -38,8 +40,6 @@ public final class FailureHandler {
     private static final long MIN_WORKER_FAULT_MICROS = 15_000_000;
 
     private static final double WORKER_FAULT_AGE_FRACTION = 0.05;
-    private static final int QUARANTINE_THRESHOLD = 2;
-    private static final long QUARANTINE_MICROS = 30_000_000;
     private static final long MIN_BACKOFF_MICROS = 50_000;
     private static final long MAX_BACKOFF_MICROS = 10_000_000;
 
@@ -48,9 +48,11 @@ public final class FailureHandler {
 
     private final Fleet fleet;
     private final JobProgress progress;
+    private final HealthMonitor health;
     private final Outbox outbox;
 
-    public FailureHandler(Fleet fleet, JobProgress progress, Outbox outbox) {
+    public FailureHandler(Fleet fleet, JobProgress progress, HealthMonitor health, Outbox outbox) {
+        this.health = health;
         this.fleet = fleet;
         this.progress = progress;
         this.outbox = outbox;
@@ -71,10 +73,7 @@ public final class FailureHandler {
         WorkerFailures workerFailures =
                 job.failuresByWorker.computeIfAbsent(worker, _ -> new WorkerFailures());
         workerFailures.lastMessage = failure.getMessage();
-        workerFailures.backoffEndMicros =
-                Math.max(
-                        workerFailures.backoffEndMicros,
-                        computeBackoffEnd(workerFailures.failureCount++));
+        workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);
             return;
@@ -100,14 +99,17 @@ public final class FailureHandler {
         task.stage.job.failedMachineIds.add(worker.machineId);
         // After a loss, only a broken worker may remain until the replacements register.
         boolean expectsWorkers =
-                (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
+                (fleet.hasShrunk()
+                                || fleet.streamCandidates(task.stage).count()
+                                        < fleet.getWorkerCount()
+                                || task.stage.job.counters.getLeaderChangeCount() > 0)
                         && outbox.getNowMicros() - failures.firstTaskFaultMicros
                                 < MIN_WORKER_FAULT_MICROS;
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
                 failures.taskFaultMachineIds.size() >= MAX_TASK_FAULT_COUNT
                         || (!expectsWorkers
-                                && fleet.getWorkersByLoad().stream()
+                                && fleet.streamCandidates(task.stage)
                                         .allMatch(
                                                 other ->
                                                         failures.taskFaultMachineIds.contains(
@@ -132,7 +134,7 @@ public final class FailureHandler {
         task.stage.job.failedMachineIds.add(worker.machineId);
         // One worker may be broken, so its faults do not count while there is another.
         boolean hasOtherWorker =
-                fleet.getWorkersByLoad().stream().anyMatch(other -> other != worker);
+                fleet.streamCandidates(task.stage).anyMatch(other -> other != worker);
         int ignoredFaultCount =
                 hasOtherWorker ? Collections.max(failures.workerFaultCountsByWorkerId.values()) : 0;
         if (failures.workerFaultCount - ignoredFaultCount >= MIN_WORKER_FAULT_COUNT
@@ -217,38 +219,22 @@ public final class FailureHandler {
 
     private void attributeFailureToWorker(Task task, WorkerState worker) {
         WorkerFailures workerFailures = task.stage.job.failuresByWorker.get(worker);
-        long nowMicros = outbox.getNowMicros();
-        if (workerFailures == null
-                || !workerFailures.failedStages.contains(task.stage)
-                || ++workerFailures.attributedFailureCount < QUARANTINE_THRESHOLD
-                || isQuarantined(workerFailures, nowMicros)) {
-            return;
+        if (workerFailures != null && workerFailures.failedStages.contains(task.stage)) {
+            health.recordAttributedFailure(task.stage.job, worker, workerFailures);
         }
-        workerFailures.backoffEndMicros =
-                nowMicros + (QUARANTINE_MICROS << Math.min(workerFailures.quarantineCount++, 10));
-        workerFailures.quarantineReason =
-                "it fails tasks that other workers finish: " + workerFailures.lastMessage;
-        outbox.logMessage(
-                task.stage.job.id,
-                "quarantining " + worker + ": " + workerFailures.quarantineReason);
     }
 
-    public static boolean isQuarantined(WorkerFailures workerFailures, long nowMicros) {
-        return workerFailures.backoffEndMicros > nowMicros + MAX_BACKOFF_MICROS
-                || (workerFailures.backoffEndMicros > nowMicros
-                        && workerFailures.quarantineCount > 0);
-    }
-
-    /** Returns whether {@code worker} may get a task of {@code job} now. */
-    boolean acceptsJob(WorkerState worker, JobRun job) {
+    /** Returns whether the failures of {@code worker} allow it a task of {@code stage} now. */
+    boolean acceptsStage(WorkerState worker, StageRun stage) {
+        Map<WorkerState, WorkerFailures> failuresByWorker = stage.job.failuresByWorker;
         WorkerFailures workerFailures =
-                job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);
+                failuresByWorker.isEmpty() ? null : failuresByWorker.get(worker);
         return workerFailures == null
                 || workerFailures.backoffEndMicros <= outbox.getNowMicros()
                 // A quarantine must not stop a job whose other workers are gone.
                 || (workerFailures.backoffEndMicros > outbox.getNowMicros() + MAX_BACKOFF_MICROS
                         && workerFailures.failureCount < MIN_WORKER_FAULT_COUNT
-                        && job.failuresByWorker.keySet().containsAll(fleet.getWorkersByLoad()));
+                        && fleet.streamCandidates(stage).allMatch(failuresByWorker::containsKey));
     }
 
     /**
@@ -267,7 +253,7 @@ public final class FailureHandler {
         }
         int failureScore = computeFailureScore(worker, task, failures);
         return failureScore == 0
-                || fleet.getWorkersByLoad().stream()
+                || fleet.streamCandidates(task.stage)
                         .noneMatch(
                                 other ->
                                         other != excludedWorker
@@ -285,14 +271,6 @@ public final class FailureHandler {
         boolean hasFailedStage =
                 workerFailures != null && workerFailures.failedStages.contains(task.stage);
         return (hasFailedStage ? 2 : 0) + failures.countsByWorker.getOrDefault(worker, 0);
-    }
-
-    /** Returns why {@code worker} is quarantined for {@code job}, or null. */
-    public @Nullable String findQuarantineReason(WorkerState worker, JobRun job) {
-        WorkerFailures workerFailures = job.failuresByWorker.get(worker);
-        return workerFailures != null && isQuarantined(workerFailures, outbox.getNowMicros())
-                ? workerFailures.quarantineReason
-                : null;
     }
 
     private void failJob(Task task, Failure failure, int attemptCount) {

@@ -3,6 +3,7 @@ package io.spotline.scheduler.dispatch;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Division;
+import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
@@ -17,16 +18,19 @@ public final class LeaseManager {
     /** A draining worker gets a task only if its notice covers this many mean task times. */
     private static final double DRAIN_SAFETY_FACTOR = 2;
 
+    private final Fleet fleet;
     private final Attempts attempts;
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
     private final Outbox outbox;
 
     public LeaseManager(
+            Fleet fleet,
             Attempts attempts,
             FailureHandler failures,
             DeterminismVerifier verifier,
             Outbox outbox) {
+        this.fleet = fleet;
         this.attempts = attempts;
         this.failures = failures;
         this.verifier = verifier;
@@ -46,7 +50,8 @@ public final class LeaseManager {
         return worker.acceptsTasks()
                 && worker.canLoadJob(stage.job)
                 && canFinishTask(worker, stage, outbox.getNowMicros())
-                && failures.acceptsJob(worker, stage.job);
+                && fleet.mayRunStage(worker, stage)
+                && failures.acceptsStage(worker, stage);
     }
 
     /** Returns whether earlier attempts restrict the workers that are eligible for {@code task}. */

@@ -120,10 +120,6 @@ public final class TimeLedger {
             if (slots.hasAvailabilityChanged()) {
                 slots.updateUsage(meter, nowMicros);
             }
-            if (worker.isQuarantined && !slots.isQuarantined) {
-                recordVerdict(worker, "its peers cannot reach it");
-            }
-            slots.isQuarantined = worker.isQuarantined;
             retiredSlotCount += worker.isRetiring && !slots.isRetiring ? worker.slotCount : 0;
             slots.isRetiring = worker.isRetiring;
             fleetSlotCount += worker.isRegistered && !worker.isDraining ? worker.slotCount : 0;
@@ -142,13 +138,14 @@ public final class TimeLedger {
         slotsByWorker.put(worker, new WorkerSlots(worker));
     }
 
-    /** Notes in the report of each running job that the leader has judged {@code worker} faulty. */
-    public void recordVerdict(WorkerState worker, String verdict) {
-        WorkerSlots.Identity identity = getSlots(worker).identity;
-        for (JobAccount account : accountsByJob.values()) {
-            account.incidents.recordVerdict(
-                    identity, verdict, account.job.getElapsedSeconds(outbox.getNowMicros()));
-        }
+    /** Notes in the report of {@code job} that the leader has judged {@code worker} faulty. */
+    public void recordVerdict(JobRun job, WorkerState worker, String verdict) {
+        Objects.requireNonNull(accountsByJob.get(job))
+                .incidents
+                .recordVerdict(
+                        getSlots(worker).identity,
+                        verdict,
+                        job.getElapsedSeconds(outbox.getNowMicros()));
     }
 
     /** Call after {@code attempt} has been added to its task. */

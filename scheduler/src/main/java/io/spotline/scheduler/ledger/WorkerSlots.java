@@ -17,7 +17,7 @@ final class WorkerSlots {
     boolean hasDeferredStart;
 
     boolean isRetiring;
-    boolean isQuarantined;
+
     private boolean acceptsTasks;
     private Usage usage = Usage.ZERO;
 

@@ -75,9 +75,9 @@ public final class LocationPublisher {
         }
         boolean isCurrent =
                 partition.primaryHolder != null
-                        && partition.holders.contains(partition.primaryHolder)
+                        && canAdvertise(partition, partition.primaryHolder)
                         && (partition.alternateHolder == null
-                                || partition.holders.contains(partition.alternateHolder));
+                                || canAdvertise(partition, partition.alternateHolder));
         if (!isCurrent) {
             subscription.changedPartitions.add(partition);
             pendingByStage.put(partition.stage, subscription);
@@ -209,19 +209,25 @@ public final class LocationPublisher {
     /** Keeps an advertised holder while it lasts, so that all subscribers agree on it. */
     private static @Nullable WorkerState chooseHolder(
             Partition partition, @Nullable WorkerState advertised, @Nullable WorkerState excluded) {
-        if (advertised != null
-                && advertised != excluded
-                && partition.holders.contains(advertised)) {
+        if (advertised != null && advertised != excluded && canAdvertise(partition, advertised)) {
             return advertised;
         }
         WorkerState choice = null;
         for (WorkerState holder : partition.holders) {
             if (holder != excluded
+                    && canAdvertise(partition, holder)
                     && (choice == null || (choice.isDraining && !holder.isDraining))) {
                 choice = holder;
             }
         }
         return choice;
+    }
+
+    /** Readers are sent to a quarantined holder only if there is no healthy one. */
+    private static boolean canAdvertise(Partition partition, WorkerState worker) {
+        return partition.holders.contains(worker)
+                && (worker.isHealthy()
+                        || partition.holders.stream().noneMatch(WorkerState::isHealthy));
     }
 
     private static int addPeer(

@@ -134,7 +134,7 @@ public final class JvmAllocator {
         Map<Long, Group> groups = createGroups();
         demandsByOwnerId.keySet().retainAll(groups.keySet());
         if (groups.size() == 1
-                && fleet.getWorkers().stream().noneMatch(JvmAllocator::isRestarting)) {
+                && fleet.getWorkers().stream().allMatch(worker -> worker.jvmOwnerJobId == SHARED)) {
             isActive = false;
             membersByWorkerId.clear();
             demandsByOwnerId.clear();
@@ -165,7 +165,7 @@ public final class JvmAllocator {
     private void updateMembers() {
         long nowMicros = outbox.getNowMicros();
         for (WorkerState worker : fleet.getWorkers()) {
-            if (worker.isDraining || worker.isQuarantined) {
+            if (worker.isDraining || !worker.isHealthy() || worker.hasStoreQuarantine) {
                 membersByWorkerId.remove(worker.id);
             } else if (!isRestarting(worker)) {
                 membersByWorkerId.put(

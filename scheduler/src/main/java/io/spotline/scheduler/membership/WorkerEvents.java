@@ -192,7 +192,7 @@ public final class WorkerEvents {
         if (stage.results.count == 0) {
             planner.requestEvaluation();
         }
-        if (!worker.isQuarantined && verifier.verifyResult(partition.task, worker, result)) {
+        if (!worker.isUnreachable() && verifier.verifyResult(partition.task, worker, result)) {
             catalog.acceptPartition(partition, result.getPartition(), worker);
         }
     }
@@ -236,7 +236,7 @@ public final class WorkerEvents {
             divisions.acceptPiece(partition.task, result.getPartition(), worker);
         } else if (isSuccess
                 && result.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
-                && !worker.isQuarantined) {
+                && !worker.isUnreachable()) {
             catalog.acceptPartition(partition, result.getPartition(), worker);
         }
     }
@@ -250,7 +250,7 @@ public final class WorkerEvents {
         if (partition == null) {
             return;
         }
-        worker.quarantinedPartitions.remove(partition);
+        worker.unreachablePartitions.remove(partition);
         if (partition.holders.contains(worker)) {
             JobRun job = partition.stage.job;
             job.counters.setCorruptPartitionCount(job.counters.getCorruptPartitionCount() + 1);

@@ -1,12 +1,12 @@
 package io.spotline.scheduler.membership;
 
 import io.spotline.protocol.message.LeaderMessage;
-import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.estimate.RevocationEstimator;
+import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.LocationPublisher;
 import io.spotline.scheduler.progress.PartitionCatalog;
@@ -15,6 +15,8 @@ import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.WorkerHealth;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyPlacement;
@@ -22,15 +24,18 @@ import io.spotline.scheduler.transfer.Replicator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** Joins, notices, losses and quarantines of workers. */
-public final class WorkerLifecycle {
-    private static final long QUARANTINE_MICROS = 30_000_000;
+/** Joins, notices and losses of workers, and the effects of their quarantines. */
+public final class WorkerLifecycle implements HealthMonitor.Listener {
+    /** A slow worker's attempt of less slot time is repeated elsewhere; an older one is divided. */
+    private static final long MAX_MOVED_SLOT_MICROS = 10_000_000;
+
+    private static final int FORWARDER_COUNT = 4;
     private static final int MAX_REMEMBERED_LOSSES = 10_000;
 
-    private final Map<WorkerState, Long> quarantineEndsByWorker = new LinkedHashMap<>();
     private final LinkedHashMap<Long, Long> lossTimesByWorkerId = new LinkedHashMap<>();
-    private final ReachabilityMonitor reachability = new ReachabilityMonitor();
+
     private final Map<Long, JobRun> jobsById;
     private final Fleet fleet;
     private final Attempts attempts;
@@ -42,7 +47,9 @@ public final class WorkerLifecycle {
     private final CheckpointTransfers checkpoints;
     private final PartitionCatalog catalog;
     private final FailureHandler failures;
+    private final HealthMonitor health;
     private final Outbox outbox;
+    private int forwarderCursor;
 
     public WorkerLifecycle(
             Map<Long, JobRun> jobsById,
@@ -56,6 +63,7 @@ public final class WorkerLifecycle {
             CheckpointTransfers checkpoints,
             PartitionCatalog catalog,
             FailureHandler failures,
+            HealthMonitor health,
             Outbox outbox) {
         this.jobsById = jobsById;
         this.fleet = fleet;
@@ -68,6 +76,7 @@ public final class WorkerLifecycle {
         this.checkpoints = checkpoints;
         this.catalog = catalog;
         this.failures = failures;
+        this.health = health;
         this.outbox = outbox;
     }
 
@@ -133,7 +142,7 @@ public final class WorkerLifecycle {
             lossTimesByWorkerId.pollFirstEntry();
         }
         fleet.removeWorker(worker);
-        quarantineEndsByWorker.remove(worker);
+        health.removeWorker(worker);
         accountant.updatePriceSum();
         locations.removeWorker(worker);
         jobsById.values().forEach(job -> job.failuresByWorker.remove(worker));
@@ -159,7 +168,7 @@ public final class WorkerLifecycle {
 
     /** Writes off all attempts and data of {@code worker} at once, and tells the readers. */
     private void detachWorker(WorkerState worker) {
-        reachability.removeWorker(worker);
+
         List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
         checkpoints.removeWorker(worker);
         replicator.withdrawSource(worker);
@@ -181,13 +190,12 @@ public final class WorkerLifecycle {
 
             fleet.markDraining(worker, outbox.getNowMicros() + notice.getRemainingMicros());
             evacuateWorker(worker);
-            for (Attempt attempt : List.copyOf(worker.attemptsById.values())) {
-                if (!attempt.hasStarted
-                        && !LeaseManager.canFinishTask(
-                                worker, attempt.task.stage, outbox.getNowMicros())) {
-                    attempts.cancelAttempt(attempt);
-                }
-            }
+            cancelAttempts(
+                    worker,
+                    attempt ->
+                            !attempt.hasStarted
+                                    && !LeaseManager.canFinishTask(
+                                            worker, attempt.task.stage, outbox.getNowMicros()));
         }
     }
 
@@ -210,7 +218,7 @@ public final class WorkerLifecycle {
                                                 stage.isSink()
                                                         && stage.results.count > 0
                                                         && !stage.isCompleted());
-        int remainingCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+        int remainingCount = fleet.getWorkersByLoad().size();
         for (WorkerState worker : List.copyOf(fleet.getDrainingWorkers())) {
             // The policy counts the retiring workers too, so it can ask for more copies than fit.
             int maxCopyCount = worker.isRetiring ? Math.max(1, remainingCount) : Integer.MAX_VALUE;
@@ -231,58 +239,53 @@ public final class WorkerLifecycle {
         }
     }
 
-    /** Sets aside a worker that its peers cannot reach. Its data counts again when that ends. */
-    public void reportUnreachablePeer(WorkerState reader, PeerUnreachable report) {
-        WorkerState holder = fleet.findWorker(report.getWorkerId());
-        if (holder == null || holder.isQuarantined || reader.isQuarantined || holder == reader) {
-            return;
+    @Override
+    public void handleHealthChange(WorkerState worker, WorkerHealth previousHealth) {
+        if (worker.isUnreachable()) {
+            worker.partitions.forEach(worker.unreachablePartitions::add);
+            detachWorker(worker);
+        } else if (previousHealth == WorkerHealth.UNREACHABLE) {
+            worker.unreachablePartitions.forEach(partition -> catalog.addHolder(partition, worker));
+            worker.unreachablePartitions.clear();
+        } else if (!worker.isHealthy()) {
+            evacuateWorker(worker);
+            worker.partitions.stream()
+                    .filter(partition -> !(partition instanceof Piece))
+                    .forEach(locations::updateHolders);
+            cancelAttempts(
+                    worker,
+                    attempt ->
+                            !attempt.hasStarted
+                                    || (worker.health == WorkerHealth.SLOW
+                                            && attempt.getSlotMicros(outbox.getNowMicros())
+                                                    < MAX_MOVED_SLOT_MICROS));
         }
-        if (report.getFollowsResponse()) {
-            reachability.reportResponse(reader, holder);
-        }
-        reachability
-                .reportFailure(reader, holder, outbox.getNowMicros())
-                .ifPresent(
-                        worker -> {
-                            outbox.logMessage(
-                                    0,
-                                    "quarantining "
-                                            + worker
-                                            + ": "
-                                            + reader
-                                            + " cannot reach "
-                                            + holder);
-                            fleet.setQuarantined(worker, true);
-                            // Each quarantine is longer, so that a job finishes despite a lasting
-                            // network fault.
-                            quarantineEndsByWorker.put(
-                                    worker,
-                                    outbox.getNowMicros()
-                                            + (QUARANTINE_MICROS
-                                                    << Math.min(worker.quarantineCount++, 10)));
-                            worker.partitions.forEach(worker.quarantinedPartitions::add);
-                            detachWorker(worker);
-                        });
     }
 
+    /** An attempt that has started gets a duplicate instead, in case the store answers first. */
+    @Override
+    public void handleStoreQuarantine(WorkerState worker) {
+        checkpoints.removeWorker(worker);
+        cancelAttempts(worker, attempt -> !attempt.hasStarted);
+    }
+
+    private void cancelAttempts(WorkerState worker, Predicate<Attempt> predicate) {
+        worker.attemptsById.values().stream()
+                .filter(predicate)
+                .toList()
+                .forEach(attempts::cancelAttempt);
+    }
+
+    /** Names a few peers through which {@code reader} can read; others at each call. */
     public void sendForwarders(WorkerState reader) {
-        outbox.getMessage(reader)
-                .clearForwarders()
-                .addAllForwarders(reachability.selectForwarders(reader, fleet.getWorkers()));
-    }
-
-    public void endExpiredQuarantines() {
-        boolean isEveryWorkerQuarantined = quarantineEndsByWorker.size() == fleet.getWorkerCount();
-        for (var entries = quarantineEndsByWorker.entrySet().iterator(); entries.hasNext(); ) {
-            Map.Entry<WorkerState, Long> entry = entries.next();
-            if (isEveryWorkerQuarantined || entry.getValue() <= outbox.getNowMicros()) {
-                WorkerState worker = entry.getKey();
-                entries.remove();
-                fleet.setQuarantined(worker, false);
-                worker.quarantinedPartitions.forEach(
-                        partition -> catalog.addHolder(partition, worker));
-                worker.quarantinedPartitions.clear();
-            }
+        List<WorkerState> candidates =
+                fleet.getWorkers().stream()
+                        .filter(worker -> worker != reader && worker.isHealthy())
+                        .toList();
+        LeaderMessage.Builder message = outbox.getMessage(reader).clearForwarders();
+        while (message.getForwardersCount() < Math.min(FORWARDER_COUNT, candidates.size())) {
+            forwarderCursor = (forwarderCursor + 1) % candidates.size();
+            message.addForwarders(candidates.get(forwarderCursor).peer);
         }
     }
 }

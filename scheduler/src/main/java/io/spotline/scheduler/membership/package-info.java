@@ -1,2 +1,2 @@
-/** Registrations, reports, drains, quarantines and losses of workers. */
+/** Registrations, reports, drains and losses of workers. */
 package io.spotline.scheduler.membership;

@@ -158,7 +158,7 @@ public final class Divisions {
     private @Nullable Piece storePiece(
             @Nullable Division division, PartitionInfo info, WorkerState worker) {
         Piece piece = null;
-        if (division != null && !worker.isQuarantined) {
+        if (division != null && !worker.isUnreachable()) {
             piece = division.findPiece(info.getKey().getPieceId());
             if (piece == null && (piece = division.addPiece(info)) != null) {
                 piece.stage.job.addPieceMicros(piece.computeMicros);

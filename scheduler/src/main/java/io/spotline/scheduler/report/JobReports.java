@@ -119,7 +119,7 @@ public final class JobReports {
         return WorkerStatus.newBuilder()
                 .setQuarantineReason(quarantineReason)
                 .setWorkerId(Identifiers.formatId(worker.id))
-                .setAddress(worker.peer.getHost() + ":" + worker.peer.getPort())
+                .setAddress(worker.formatAddress())
                 .setPool(worker.pool)
                 .setRelease(worker.release)
                 .setSlotCount(worker.slotCount)

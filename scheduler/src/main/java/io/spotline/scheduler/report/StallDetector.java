@@ -24,11 +24,6 @@ public final class StallDetector {
 
     public void setStoreReachable(boolean isReachable) {
         isStoreReachable = isReachable;
-        fleet.getWorkers().forEach(worker -> worker.reachesStore |= isReachable);
-    }
-
-    public void setStoreReachableFrom(WorkerState worker, boolean isReachable) {
-        worker.reachesStore = isReachable;
     }
 
     public boolean hasEnoughWorkers(JobRun job) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The registered workers, indexed by how much work they can take. */
@@ -19,6 +20,7 @@ public final class Fleet {
     private final Map<Long, WorkerState> workersById = new LinkedHashMap<>();
     private final Set<WorkerState> backoffWorkers = new LinkedHashSet<>();
     private final Set<WorkerState> drainingWorkers = new LinkedHashSet<>();
+    private final Set<WorkerState> workersWithoutStore = new LinkedHashSet<>();
 
     /** The workers that accept data. Ties prefer older workers, whose code is already compiled. */
     private final NavigableSet<WorkerState> workersByLoad = new TreeSet<>(Fleet::compareLoad);
@@ -50,6 +52,7 @@ public final class Fleet {
         workersById.remove(worker.id);
         workersByLoad.remove(worker);
         backoffWorkers.remove(worker);
+        workersWithoutStore.remove(worker);
         drainingWorkers.remove(worker);
         slotCount -= worker.slotCount;
     }
@@ -112,9 +115,39 @@ public final class Fleet {
         indexWorker(worker);
     }
 
-    public void setQuarantined(WorkerState worker, boolean isQuarantined) {
-        worker.isQuarantined = isQuarantined;
+    public void setHealth(WorkerState worker, WorkerHealth health) {
+        worker.health = health;
         indexWorker(worker);
+    }
+
+    public void setReachesStore(WorkerState worker, boolean reachesStore) {
+        worker.reachesStore = reachesStore;
+        if (reachesStore) {
+            workersWithoutStore.remove(worker);
+        } else {
+            workersWithoutStore.add(worker);
+        }
+    }
+
+    /** Returns whether a worker that accepts data reaches the store. */
+    public boolean hasWorkerWithStore() {
+        return workersByLoad.size() > workersWithoutStore.size()
+                || workersByLoad.stream().anyMatch(worker -> worker.reachesStore);
+    }
+
+    /** Returns false if {@code worker} does not reach the store, while another can do its work. */
+    public boolean mayUseStore(WorkerState worker) {
+        return worker.reachesStore || !hasWorkerWithStore();
+    }
+
+    /** Returns whether the access of {@code worker} to the store suffices for {@code stage}. */
+    public boolean mayRunStage(WorkerState worker, StageRun stage) {
+        return mayUseStore(worker) || !stage.needsStoreAccess();
+    }
+
+    /** Returns the workers that accept data and may run {@code stage}, least loaded first. */
+    public Stream<WorkerState> streamCandidates(StageRun stage) {
+        return workersByLoad.stream().filter(worker -> mayRunStage(worker, stage));
     }
 
     public void recordPreemption(WorkerState worker) {

@@ -272,9 +272,12 @@ public final class JobRun {
         unproposedHistory.addDecisions(decision);
     }
 
+    public @Nullable WorkerState findJarHolder() {
+        return jarHolder != null && jarHolder.isRegistered ? jarHolder : null;
+    }
+
     public JobStart createJobStart() {
-        return jarHolder == null || !jarHolder.isRegistered
-                ? jobStart
-                : jobStart.toBuilder().addJarHolders(jarHolder.peer).build();
+        WorkerState holder = findJarHolder();
+        return holder == null ? jobStart : jobStart.toBuilder().addJarHolders(holder.peer).build();
     }
 }

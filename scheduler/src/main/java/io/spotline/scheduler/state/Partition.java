@@ -40,7 +40,7 @@ public sealed class Partition permits Piece {
     /** The number of tasks and uploads that wait for this partition in particular. */
     public int demandCount;
 
-    /** Exceeds the stage's copy count if the holders so far cannot upload the partition. */
+    /** Exceeds the stage's copy count if the holders so far cannot upload or serve it well. */
     public byte minCopyCount;
 
     Partition(StageRun stage, int index) {
@@ -89,11 +89,12 @@ public sealed class Partition permits Piece {
         return stage.checkpoint.state == CheckpointState.SAVED && objectId != 0;
     }
 
-    /** Returns the number of holders that have no revocation notice. */
+    /** Returns the number of holders that are healthy and have no revocation notice. */
     public int countSafeHolders() {
         int safeCount = 0;
         for (int holderIndex = 0; holderIndex < holders.size(); holderIndex++) {
-            safeCount += holders.get(holderIndex).isDraining ? 0 : 1;
+            WorkerState holder = holders.get(holderIndex);
+            safeCount += holder.isHealthy() && !holder.isDraining ? 1 : 0;
         }
         return safeCount;
     }

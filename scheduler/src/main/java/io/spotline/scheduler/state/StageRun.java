@@ -150,6 +150,11 @@ public final class StageRun {
         return isSink() || !plan.getSource().getGlob().isEmpty();
     }
 
+    /** Returns whether a task uses the store, or may find the job's jar only there. */
+    public boolean needsStoreAccess() {
+        return usesStore() || job.findJarHolder() == null;
+    }
+
     /** Returns whether several attempts may share one of the stage's tasks. */
     public boolean isDivisible() {
         return plan.getDivision() != DivisionKind.DIVISION_KIND_NONE

@@ -21,4 +21,12 @@ public final class WorkerFailures {
 
     public String lastMessage = "";
     public String quarantineReason = "";
+
+    public boolean isQuarantined(long nowMicros) {
+        return quarantineCount > 0 && backoffEndMicros > nowMicros;
+    }
+
+    public void extendBackoff(long endMicros) {
+        backoffEndMicros = Math.max(backoffEndMicros, endMicros);
+    }
 }

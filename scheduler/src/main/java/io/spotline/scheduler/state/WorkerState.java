@@ -46,8 +46,17 @@ public final class WorkerState {
     public long jvmOwnerJobId;
 
     public boolean isReleased;
-    public boolean isQuarantined;
+
+    /** Changed by {@link Fleet#setHealth}. */
+    public WorkerHealth health = WorkerHealth.HEALTHY;
+
+    /** The worker's latest report. Changed by {@link Fleet#setReachesStore}. */
     public boolean reachesStore = true;
+
+    /** Whether the worker has failed to reach the store for a while, although others reach it. */
+    public boolean hasStoreQuarantine;
+
+    public long lastReportMicros;
     public long revocationMicros;
 
     /** The number of attempts that are not blocked. */
@@ -68,8 +77,8 @@ public final class WorkerState {
 
     public long backoffEndMicros;
 
-    /** What the worker held when its quarantine began. */
-    public final Set<Partition> quarantinedPartitions = new LinkedHashSet<>();
+    /** What the worker held when it became unreachable. */
+    public final Set<Partition> unreachablePartitions = new LinkedHashSet<>();
 
     public int quarantineCount;
 
@@ -97,7 +106,7 @@ public final class WorkerState {
 
     /** Returns whether the worker may get tasks; during a drain, only those that end in time. */
     public boolean acceptsTasks() {
-        return isRegistered && isRecorded && !isQuarantined && backoffEndMicros == 0;
+        return isRegistered && isRecorded && isHealthy() && backoffEndMicros == 0;
     }
 
     /** Returns whether the worker may be chosen to hold data or to be a relay. Constant time. */
@@ -108,6 +117,19 @@ public final class WorkerState {
     /** Returns whether this worker's JVM may run the code of {@code job}. */
     public boolean canLoadJob(JobRun job) {
         return jvmOwnerJobId == job.getJvmOwnerId();
+    }
+
+    public boolean isHealthy() {
+        return health == WorkerHealth.HEALTHY;
+    }
+
+    /** Returns whether the worker's data and results count as lost. */
+    public boolean isUnreachable() {
+        return health == WorkerHealth.UNREACHABLE;
+    }
+
+    public String formatAddress() {
+        return peer.getHost() + ":" + peer.getPort();
     }
 
     public boolean isFailing() {
@@ -128,7 +150,7 @@ public final class WorkerState {
 
     public void removeJob(JobRun job) {
         partitions.removeJob(job);
-        quarantinedPartitions.removeIf(partition -> partition.stage.job == job);
+        unreachablePartitions.removeIf(partition -> partition.stage.job == job);
         storedBytes = partitions.stream().mapToLong(partition -> partition.storedBytes).sum();
     }
 

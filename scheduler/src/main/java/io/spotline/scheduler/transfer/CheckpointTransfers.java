@@ -52,6 +52,10 @@ public final class CheckpointTransfers {
     private static final int MAX_RESTORE_COUNT = 128;
     private static final long RETRY_DELAY_MICROS = 200_000;
     private static final int FAILING_WRITER_THRESHOLD = 2;
+    private static final Comparator<WorkerState> WRITER_ORDER =
+            Comparator.<WorkerState, Boolean>comparing(holder -> !holder.reachesStore)
+                    .thenComparingInt(holder -> holder.failedUploadCount)
+                    .thenComparing(holder -> holder.isDraining || !holder.isHealthy());
 
     private record StoreTransfer(
             Partition partition, WorkerState worker, long objectId, long startMicros) {}
@@ -244,8 +248,9 @@ public final class CheckpointTransfers {
                         ? writer.failedUploadCount + 1
                         : 0;
         Partition partition = upload.partition();
-        if (partition.holders.stream()
-                .allMatch(holder -> holder.failedUploadCount >= FAILING_WRITER_THRESHOLD)) {
+        if (writer.reachesStore
+                && partition.holders.stream()
+                        .allMatch(holder -> holder.failedUploadCount >= FAILING_WRITER_THRESHOLD)) {
             replicator.addHolder(partition);
         }
     }
@@ -272,10 +277,8 @@ public final class CheckpointTransfers {
                     job.counters.getCorruptCheckpointPartitionCount() + 1);
             outbox.logMessage(
                     job.id,
-                    "checkpoint object of partition "
-                            + partition.index
-                            + " of "
-                            + partition.stage
+                    "checkpoint object of "
+                            + partition.task
                             + " is corrupt or absent; repairing it from lineage");
         }
     }
@@ -350,7 +353,8 @@ public final class CheckpointTransfers {
                 Math.min(MAX_RESTORE_COUNT, RESTORES_PER_WORKER * fleet.getWorkersByLoad().size());
         while (!job.restorableStages.isEmpty() && restoresById.size() < maxRestoreCount) {
             StageRun stage = job.restorableStages.first();
-            List<WorkerState> workers = List.copyOf(fleet.getWorkersByLoad());
+            List<WorkerState> workers =
+                    fleet.getWorkersByLoad().stream().filter(fleet::mayUseStore).toList();
             for (int index;
                     restoresById.size() < maxRestoreCount
                             && (index = stage.lineage.restorableIndexes.nextSetBit(0)) >= 0; ) {
@@ -384,17 +388,14 @@ public final class CheckpointTransfers {
             if (!partition.isUploading
                     && partition.isAvailable()
                     && !partition.stage.job.isEnding) {
-                partition.isUploading = true;
-                uploadingBytes += partition.storedBytes;
-                WorkerState writer =
-                        Collections.min(
-                                partition.holders,
-                                Comparator.<WorkerState>comparingInt(
-                                                holder -> holder.failedUploadCount)
-                                        .thenComparing(
-                                                holder ->
-                                                        holder.isDraining || !holder.reachesStore));
-                startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, partition, writer, uploadsById);
+                WorkerState writer = Collections.min(partition.holders, WRITER_ORDER);
+                // Without a holder that reaches the store, the upload waits for another copy.
+                if (fleet.mayUseStore(writer) || !replicator.addHolder(partition)) {
+                    partition.isUploading = true;
+                    uploadingBytes += partition.storedBytes;
+                    startTransfer(
+                            TransferKind.TRANSFER_KIND_UPLOAD, partition, writer, uploadsById);
+                }
             }
         }
     }

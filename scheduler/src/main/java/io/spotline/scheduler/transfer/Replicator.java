@@ -66,6 +66,13 @@ public final class Replicator {
     }
 
     public void markChanged(Partition partition) {
+        // Even in a stage without copies, readers should not depend on a quarantined worker.
+        if (partition.holders.size() == 1
+                && !partition.holders.getFirst().isHealthy()
+                && partition.stage.isFrontier()
+                && partition.stage.job.policy.makesCopies()) {
+            partition.minCopyCount = (byte) Math.max(1, partition.minCopyCount);
+        }
         if (partition.holders.size() < partition.getTargetCopyCount()
                 || partition.countSafeHolders() < partition.getTargetCopyCount()) {
             changedPartitions.add(partition);
@@ -78,11 +85,14 @@ public final class Replicator {
         }
     }
 
-    /** Copies {@code partition} to one more worker, unless it has many holders already. */
-    void addHolder(Partition partition) {
-        partition.minCopyCount =
-                (byte) Math.min(MAX_UPLOAD_HOLDER_COUNT, partition.holders.size() + 1);
-        markChanged(partition);
+    /** Copies {@code partition} to one more worker. Returns false if it has too many holders. */
+    boolean addHolder(Partition partition) {
+        int copyCount = Math.min(MAX_UPLOAD_HOLDER_COUNT, partition.countSafeHolders() + 1);
+        if (copyCount > partition.minCopyCount) {
+            partition.minCopyCount = (byte) copyCount;
+            markChanged(partition);
+        }
+        return partition.countSafeHolders() < copyCount;
     }
 
     public void retryDeferredCopies() {
@@ -233,7 +243,9 @@ public final class Replicator {
         }
         WorkerState source = partition.holders.getFirst();
         for (WorkerState holder : partition.holders) {
-            if (holder.copies.outgoingCount < source.copies.outgoingCount) {
+            if (holder.isHealthy() == source.isHealthy()
+                    ? holder.copies.outgoingCount < source.copies.outgoingCount
+                    : holder.isHealthy()) {
                 source = holder;
             }
         }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker process: its lifecycle, its connection and its handling of the leader's messages. */
 final class SimulatedWorker {
+    private static final double STORE_PROBE_INTERVAL_SECONDS = 0.5;
+
     final long workerId;
     final int slotIndex;
     final WorkerMachine machine;
@@ -194,6 +196,17 @@ final class SimulatedWorker {
         if (isStoreReachable != isSuccess) {
             isStoreReachable = isSuccess;
             reportEvent(WorkerEvent.newBuilder().setStoreReachable(isSuccess));
+            if (!isSuccess) {
+                scheduleAfter(STORE_PROBE_INTERVAL_SECONDS, this::probeStore);
+            }
+        }
+    }
+
+    private void probeStore() {
+        if (cluster.store.isReachable()) {
+            recordStoreResult(true);
+        } else if (!isStoreReachable) {
+            scheduleAfter(STORE_PROBE_INTERVAL_SECONDS, this::probeStore);
         }
     }
 

@@ -87,7 +87,7 @@ public final class CommandDispatcher {
     public void applyCommands(LeaderMessage message) {
         if (!message.getStoreUri().isEmpty()) {
             context.loop()
-                    .scheduleAction(JOB_START_DELAY, () -> preloadIfIdle(message.getStoreUri()));
+                    .scheduleAction(JOB_START_DELAY, () -> checkStoreIfIdle(message.getStoreUri()));
         }
         message.getEndedJobIdsList().forEach(this::endJob);
         if (message.hasNextJvmOwnerJobId()) {
@@ -151,10 +151,10 @@ public final class CommandDispatcher {
         jobsById.values().forEach(job -> job.dropPrefetches(_ -> true));
     }
 
-    /** A worker with a job loads that first. */
-    private void preloadIfIdle(String storeUri) {
+    /** A worker with a job checks its access once it has loaded the job. */
+    private void checkStoreIfIdle(String storeUri) {
         if (!hasJobs()) {
-            services.store().preloadClient(StorageUris.joinUri(storeUri, "probe"));
+            services.store().checkAccess(StorageUris.joinUri(storeUri, "probe"));
         }
     }
 
@@ -224,6 +224,9 @@ public final class CommandDispatcher {
         if (job == null) {
             LOG.warn("Ignoring attempt {} of an unknown job", Identifiers.formatId(attemptId));
         } else if (!attemptsById.containsKey(attemptId)) {
+            if (spec.hasJarHolder()) {
+                job.setJarHolder(spec.getJarHolder());
+            }
             TaskAttempt attempt =
                     new TaskAttempt(services, job, spec, () -> attemptsById.remove(attemptId));
             attemptsById.put(attemptId, attempt);

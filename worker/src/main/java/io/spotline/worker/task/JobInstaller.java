@@ -8,6 +8,7 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.Peer;
+import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.disk.JarCache;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +34,13 @@ final class JobInstaller {
     private final TaskServices services;
     private final JobStart start;
     private final JobDefinition definition;
+    private final Supplier<List<Peer>> jarHolders;
     private final Path jarFile;
 
     /** The caller deletes {@code jarFile} after the job. */
-    JobInstaller(TaskServices services, JobStart start, Path jarFile) {
+    JobInstaller(
+            TaskServices services, JobStart start, Supplier<List<Peer>> jarHolders, Path jarFile) {
+        this.jarHolders = jarHolders;
         this.services = services;
         this.start = start;
         this.definition = start.getDefinition();
@@ -46,9 +51,7 @@ final class JobInstaller {
     LoadedJob installJob(Consumer<String> jvmWideCallListener)
             throws TaskFailedException, IOException {
         if (!linkCachedJar()) {
-            if (!downloadFromPeers()) {
-                downloadFromStore();
-            }
+            downloadJar();
             services.jars().addJar(definition.getJarSha256(), jarFile);
         }
         try {
@@ -62,6 +65,21 @@ final class JobInstaller {
         }
     }
 
+    /** Waits while no peer has the jar and this worker does not reach the store. */
+    private void downloadJar() throws TaskFailedException, IOException {
+        while (!downloadFromPeers()) {
+            try {
+                if (services.store().isReachable()) {
+                    downloadFromStore();
+                    return;
+                }
+            } catch (StoreUnavailableException e) {
+                LOG.debug("Cannot download the jar from the store", e);
+            }
+            StoreClient.sleepBeforeRetry("downloading the jar");
+        }
+    }
+
     private boolean linkCachedJar() {
         try {
             return services.jars().linkJar(definition.getJarSha256(), jarFile) && hasExpectedHash();
@@ -72,7 +90,7 @@ final class JobInstaller {
     }
 
     private boolean downloadFromPeers() {
-        List<Peer> holders = new ArrayList<>(start.getJarHoldersList());
+        List<Peer> holders = new ArrayList<>(jarHolders.get());
         holders.removeIf(holder -> holder.getWorkerId() == services.fetchContext().workerId());
         Collections.shuffle(holders);
         for (Peer holder : holders.subList(0, Math.min(holders.size(), MAX_PEER_COUNT))) {
@@ -94,7 +112,7 @@ final class JobInstaller {
         for (int downloadIndex = 0; downloadIndex < MAX_DOWNLOAD_COUNT; downloadIndex++) {
             Files.deleteIfExists(jarFile);
             services.store()
-                    .callUntilAvailable(
+                    .callOnce(
                             store -> {
                                 store.downloadContentAddressedFile(definition.getJarUri(), jarFile);
                                 return jarFile;

@@ -32,6 +32,7 @@ public final class SlotPool implements AutoCloseable {
     private final Map<Ticket, Long> startNanosBySlotHolder = new HashMap<>();
     private final Set<Ticket> abandonedTickets = new HashSet<>();
     private long submittedCount;
+    private long releasedSlotNanos;
     private boolean isIsolatedTaskRunning;
 
     /** A submitted task. */
@@ -100,6 +101,11 @@ public final class SlotPool implements AutoCloseable {
         return abandonedTickets.size();
     }
 
+    /** Returns the time for which all tasks so far have held slots. */
+    synchronized Duration measureTotalSlotTime() {
+        return measureUnfinishedWork().plusNanos(releasedSlotNanos);
+    }
+
     /** Returns the total time for which the running tasks have held their slots. */
     synchronized Duration measureUnfinishedWork() {
         long nowNanos = System.nanoTime();
@@ -156,11 +162,12 @@ public final class SlotPool implements AutoCloseable {
     }
 
     private boolean releaseSlot(Ticket ticket) {
-        boolean wasHeld = startNanosBySlotHolder.remove(ticket) != null;
-        if (wasHeld) {
+        Long startNanos = startNanosBySlotHolder.remove(ticket);
+        if (startNanos != null) {
             isIsolatedTaskRunning = false;
+            releasedSlotNanos += System.nanoTime() - startNanos;
         }
-        return wasHeld;
+        return startNanos != null;
     }
 
     @Override

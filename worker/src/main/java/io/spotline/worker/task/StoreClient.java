@@ -3,7 +3,6 @@ package io.spotline.worker.task;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.EventSink;
@@ -21,12 +20,13 @@ import org.slf4j.LoggerFactory;
 public final class StoreClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
     private static final String CREDENTIALS_PACKAGE = "software.amazon.awssdk.auth.credentials.";
 
     private final WorkerLoop loop;
     private final EventSink events;
     private final ObjectStore store;
-    private final AtomicBoolean hasLoadedS3Client = new AtomicBoolean();
+    private final AtomicBoolean hasCheckedAccess = new AtomicBoolean();
     private volatile boolean isReachable = true;
 
     @FunctionalInterface
@@ -44,10 +44,25 @@ public final class StoreClient implements AutoCloseable {
         return isReachable;
     }
 
-    /** Loads the S3 SDK in the background, once, by looking up {@code uri} if it is in S3. */
-    void preloadClient(String uri) {
-        if (StorageUris.isS3Uri(uri) && !hasLoadedS3Client.getAndSet(true)) {
-            loop.runBlocking(() -> probeStore(uri));
+    /**
+     * Looks up {@code uri} in the background, once, and reports an outage unless the store answers
+     * in time. That also loads the S3 SDK.
+     */
+    void checkAccess(String uri) {
+        if (!hasCheckedAccess.getAndSet(true)) {
+            AtomicBoolean hasAnswered = new AtomicBoolean();
+            Runnable reportSilence =
+                    () -> {
+                        if (!hasAnswered.get()) {
+                            beginOutage(uri, "The store does not answer a request for " + uri);
+                        }
+                    };
+            loop.runBlocking(
+                    () -> {
+                        hasAnswered.set(probeStore(uri));
+                        loop.postAction(reportSilence);
+                    });
+            loop.scheduleAction(CHECK_TIMEOUT, reportSilence);
         }
     }
 
@@ -63,7 +78,7 @@ public final class StoreClient implements AutoCloseable {
             if (!isOutage(e)) {
                 throw new StoreAccessDeniedException(e.getUri(), e.getCause());
             }
-            loop.postAction(() -> beginOutage(e));
+            loop.postAction(() -> beginOutage(e.getUri(), String.valueOf(e.getMessage())));
             throw e;
         } finally {
             thread.setContextClassLoader(callerLoader);
@@ -87,21 +102,25 @@ public final class StoreClient implements AutoCloseable {
             try {
                 return callOnce(call);
             } catch (StoreUnavailableException e) {
-                try {
-                    Thread.sleep(RETRY_DELAY);
-                } catch (InterruptedException _) {
-                    Thread.currentThread().interrupt();
-                    throw new InterruptedIOException("cancelled while " + e.getMessage());
-                }
+                sleepBeforeRetry(String.valueOf(e.getMessage()));
             }
         }
     }
 
-    private void beginOutage(StoreUnavailableException cause) {
+    static void sleepBeforeRetry(String activity) throws InterruptedIOException {
+        try {
+            Thread.sleep(RETRY_DELAY);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("cancelled while " + activity);
+        }
+    }
+
+    private void beginOutage(String uri, String message) {
         if (isReachable) {
-            LOG.warn("{}", cause.getMessage());
+            LOG.warn("{}", message);
             setReachable(false);
-            scheduleProbe(cause.getUri());
+            scheduleProbe(uri);
         }
     }
 

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Prefetch;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
@@ -39,7 +40,7 @@ final class WorkerJob {
     private static final long MAX_REBUILD_PRIORITY = Integer.MIN_VALUE;
 
     private final TaskServices services;
-    private final JobStart start;
+    private volatile JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
@@ -71,6 +72,11 @@ final class WorkerJob {
                 new SourceReadCounter(
                         byteCount ->
                                 services.getLoop().postAction(() -> reportSourceRead(byteCount)));
+    }
+
+    /** Names a peer with the jar, also to an installation that is in progress. */
+    void setJarHolder(Peer holder) {
+        start = start.toBuilder().clearJarHolders().addJarHolders(holder).build();
     }
 
     JobThreads getThreads() {
@@ -116,7 +122,8 @@ final class WorkerJob {
         loadListeners.add(listener);
         if (!isLoading) {
             isLoading = true;
-            JobInstaller installer = new JobInstaller(services, start, jarFile);
+            JobInstaller installer =
+                    new JobInstaller(services, start, () -> start.getJarHoldersList(), jarFile);
             threads.startAction(
                     () -> {
                         Outcome<LoadedJob> outcome =
@@ -174,7 +181,7 @@ final class WorkerJob {
         loadListeners.clear();
         listeners.forEach(listener -> listener.accept(outcome));
         // Any earlier, loading the S3 SDK would compete with the job's start for the CPU.
-        services.store().preloadClient(getDefinition().getJarUri());
+        services.store().checkAccess(getDefinition().getJarUri());
         closeIfUnused();
     }
 

@@ -1,0 +1,304 @@
+package io.spotline.scheduler.health;
+
+import io.spotline.protocol.message.CpuSpeed;
+import io.spotline.protocol.message.PeerUnreachable;
+import io.spotline.scheduler.health.LinkFailures.Link;
+import io.spotline.scheduler.health.LinkFailures.Outlier;
+import io.spotline.scheduler.health.SpeedComparison.SlowWorker;
+import io.spotline.scheduler.ledger.TimeLedger;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.WorkerFailures;
+import io.spotline.scheduler.state.WorkerHealth;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Starts and ends every quarantine, and names it in the jobs' logs and reports. A quarantine
+ * withholds work from a worker:
+ *
+ * <ul>
+ *   <li>all work, if its {@link WorkerHealth} is not healthy;
+ *   <li>work that needs the store, if other workers reach the store and it does not;
+ *   <li>the tasks of one job, if it fails those that other workers finish.
+ * </ul>
+ *
+ * <p>See journal/worker-health.md.
+ */
+public final class HealthMonitor {
+    /** Each further quarantine of a worker lasts twice as long, so a lasting fault costs little. */
+    private static final long QUARANTINE_MICROS = 30_000_000;
+
+    /** A slow worker returns after a normal probe, but not before this time, which also doubles. */
+    private static final long MIN_SLOW_QUARANTINE_MICROS = 2_000_000;
+
+    private static final int MAX_DOUBLING_COUNT = 10;
+
+    /** Workers notice the start and the end of a store outage within about this time. */
+    private static final long STORE_QUARANTINE_DELAY_MICROS = 2_000_000;
+
+    /** The limit for slow workers and those with broken links; at least one worker. */
+    private static final double MAX_DRAINED_FRACTION = 0.25;
+
+    /** A hanging attempt needs a second worker for its duplicate. */
+    private static final int MIN_HEALTHY_COUNT = 2;
+
+    private static final int JOB_QUARANTINE_THRESHOLD = 2;
+
+    private static final String STORE_REASON =
+            "it cannot reach the object store, and gets no work that needs the store";
+
+    /** Moves attempts and data after a verdict. */
+    public interface Listener {
+        /** Called after {@code worker.health} has changed. */
+        void handleHealthChange(WorkerState worker, WorkerHealth previousHealth);
+
+        void handleStoreQuarantine(WorkerState worker);
+    }
+
+    private record Verdict(String reason, long minEndMicros) {}
+
+    private final SequencedMap<WorkerState, Verdict> verdictsByWorker = new LinkedHashMap<>();
+
+    /** For each worker that does not reach the store: since when others have reached it. */
+    private final Map<WorkerState, Long> storeFaultMicrosByWorker = new LinkedHashMap<>();
+
+    private final LinkFailures links = new LinkFailures();
+    private final SpeedComparison speeds;
+    private final Collection<JobRun> jobs;
+    private final Fleet fleet;
+    private final TimeLedger ledger;
+    private final Outbox outbox;
+    private boolean doesLeaderReachStore = true;
+
+    /** {@code jobs} is a view of the unfinished jobs. */
+    public HealthMonitor(Collection<JobRun> jobs, Fleet fleet, TimeLedger ledger, Outbox outbox) {
+        this.jobs = jobs;
+        this.fleet = fleet;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        speeds = new SpeedComparison(outbox);
+    }
+
+    public void recordSpeed(WorkerState worker, CpuSpeed sample) {
+        speeds.addSample(worker, sample);
+    }
+
+    public void recordLinkFailure(WorkerState reader, PeerUnreachable report) {
+        WorkerState holder = fleet.findWorker(report.getWorkerId());
+        if (holder != null
+                && holder != reader
+                && !holder.isUnreachable()
+                && !reader.isUnreachable()) {
+            links.addReport(new Link(reader, holder), report, outbox.getNowMicros());
+        }
+    }
+
+    public void recordStoreAccess(WorkerState worker, boolean reachesStore) {
+        fleet.setReachesStore(worker, reachesStore);
+        if (!reachesStore) {
+            storeFaultMicrosByWorker.putIfAbsent(worker, outbox.getNowMicros());
+        } else if (storeFaultMicrosByWorker.remove(worker) != null) {
+            endStoreQuarantine(worker);
+        }
+    }
+
+    public void recordLeaderStoreAccess(boolean reachesStore) {
+        doesLeaderReachStore = reachesStore;
+    }
+
+    /**
+     * Call when another worker has finished a task of {@code job} that failed on {@code worker}.
+     */
+    public void recordAttributedFailure(JobRun job, WorkerState worker, WorkerFailures failures) {
+        long nowMicros = outbox.getNowMicros();
+        if (++failures.attributedFailureCount >= JOB_QUARANTINE_THRESHOLD
+                && !failures.isQuarantined(nowMicros)) {
+            failures.extendBackoff(computeEnd(QUARANTINE_MICROS, failures.quarantineCount++));
+            failures.quarantineReason =
+                    "it fails tasks that other workers finish: " + failures.lastMessage;
+            announceQuarantine(job, worker, failures.quarantineReason);
+        }
+    }
+
+    public void removeWorker(WorkerState worker) {
+        verdictsByWorker.remove(worker);
+        storeFaultMicrosByWorker.remove(worker);
+        links.removeWorker(worker);
+        speeds.removeWorker(worker);
+    }
+
+    /** Names the workers that are quarantined at the start of {@code job}. */
+    public void addJob(JobRun job) {
+        verdictsByWorker.forEach(
+                (worker, verdict) -> announceQuarantine(job, worker, verdict.reason()));
+        storeFaultMicrosByWorker.keySet().stream()
+                .filter(worker -> worker.hasStoreQuarantine)
+                .forEach(worker -> announceQuarantine(job, worker, STORE_REASON));
+    }
+
+    /** Returns why {@code worker} is quarantined, or an empty string. */
+    public String findQuarantineReason(WorkerState worker) {
+        Verdict verdict = verdictsByWorker.get(worker);
+        if (verdict != null) {
+            return verdict.reason();
+        }
+        if (worker.hasStoreQuarantine) {
+            return STORE_REASON;
+        }
+        for (JobRun job : jobs) {
+            WorkerFailures failures = job.failuresByWorker.get(worker);
+            if (failures != null && failures.isQuarantined(outbox.getNowMicros())) {
+                return failures.quarantineReason;
+            }
+        }
+        return "";
+    }
+
+    /** Starts and ends quarantines, after the observations since the previous call. */
+    public void reviewWorkers(Listener listener) {
+        endQuarantines(listener);
+        reviewLinks(listener);
+        for (SlowWorker slow : speeds.reviewSpeeds()) {
+            if (canDrainWorker(slow.worker())) {
+                String reason =
+                        "it is slow: it computes at "
+                                + Math.round(100 * slow.speedRatio())
+                                + "% of the speed of other workers";
+                startQuarantine(slow.worker(), WorkerHealth.SLOW, reason, listener);
+            }
+        }
+        reviewStoreAccess(listener);
+    }
+
+    private void reviewLinks(Listener listener) {
+        links.removeExpiredReports(outbox.getNowMicros());
+        for (Link link; (link = links.findLastingOutage()) != null; ) {
+            WorkerState worker = links.chooseFaultyEnd(link);
+            links.removeWorker(worker);
+            String reason = link.reader() + " cannot reach " + link.holder() + " on any route";
+            startQuarantine(worker, WorkerHealth.UNREACHABLE, reason, listener);
+        }
+        Outlier outlier = links.findOutlier(fleet.getWorkerCount(), outbox.getNowMicros());
+        if (outlier != null && canDrainWorker(outlier.worker())) {
+            String reason = "its links to " + outlier.failedLinkCount() + " peers are broken";
+            startQuarantine(outlier.worker(), WorkerHealth.BROKEN_LINKS, reason, listener);
+        }
+    }
+
+    private void reviewStoreAccess(Listener listener) {
+        long nowMicros = outbox.getNowMicros();
+        for (Map.Entry<WorkerState, Long> entry : storeFaultMicrosByWorker.entrySet()) {
+            WorkerState worker = entry.getKey();
+            if (!doesLeaderReachStore || fleet.mayUseStore(worker)) {
+                entry.setValue(nowMicros);
+                endStoreQuarantine(worker);
+            } else if (!worker.hasStoreQuarantine
+                    && nowMicros - entry.getValue() >= STORE_QUARANTINE_DELAY_MICROS) {
+                worker.hasStoreQuarantine = true;
+                announceQuarantine(worker, STORE_REASON);
+                listener.handleStoreQuarantine(worker);
+            }
+        }
+    }
+
+    private void endStoreQuarantine(WorkerState worker) {
+        if (worker.hasStoreQuarantine) {
+            worker.hasStoreQuarantine = false;
+            announceEnd(worker);
+        }
+    }
+
+    private boolean canDrainWorker(WorkerState worker) {
+        return worker.isHealthy()
+                && 2 * worker.slotCount <= fleet.getSlotCount()
+                && canSpareWorkers(verdictsByWorker.size() + 1)
+                && fleet.getWorkersByLoad().stream()
+                        .anyMatch(other -> other != worker && other.reachesStore);
+    }
+
+    /** Returns whether the jobs can go on well while {@code quarantinedCount} workers are idle. */
+    private boolean canSpareWorkers(int quarantinedCount) {
+        int activeCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+        return quarantinedCount <= Math.max(1, MAX_DRAINED_FRACTION * activeCount)
+                && activeCount - quarantinedCount >= MIN_HEALTHY_COUNT
+                && jobs.stream().noneMatch(this::failsOnAllHealthyWorkers);
+    }
+
+    private boolean failsOnAllHealthyWorkers(JobRun job) {
+        return fleet.getWorkersByLoad().stream()
+                .map(job.failuresByWorker::get)
+                .allMatch(failures -> failures != null && failures.failureCount > 0);
+    }
+
+    private void startQuarantine(
+            WorkerState worker, WorkerHealth health, String reason, Listener listener) {
+        long baseMicros =
+                health == WorkerHealth.SLOW ? MIN_SLOW_QUARANTINE_MICROS : QUARANTINE_MICROS;
+        verdictsByWorker.put(
+                worker, new Verdict(reason, computeEnd(baseMicros, worker.quarantineCount++)));
+        announceQuarantine(worker, reason);
+        changeHealth(worker, health, listener);
+    }
+
+    private long computeEnd(long baseMicros, int earlierCount) {
+        return outbox.getNowMicros() + (baseMicros << Math.min(earlierCount, MAX_DOUBLING_COUNT));
+    }
+
+    /** Ends the latest quarantines first if the fleet needs the workers. */
+    private void endQuarantines(Listener listener) {
+        boolean isEveryWorkerQuarantined = verdictsByWorker.size() == fleet.getWorkerCount();
+        for (var entry : List.copyOf(verdictsByWorker.reversed().entrySet())) {
+            WorkerState worker = entry.getKey();
+            boolean hasExpired =
+                    outbox.getNowMicros() >= entry.getValue().minEndMicros()
+                            && (worker.health != WorkerHealth.SLOW || speeds.hasRecovered(worker));
+            boolean isNeeded =
+                    worker.isUnreachable()
+                            ? isEveryWorkerQuarantined
+                            : !canSpareWorkers(verdictsByWorker.size())
+                                    || (worker.reachesStore && !fleet.hasWorkerWithStore());
+            if (hasExpired || isNeeded) {
+                verdictsByWorker.remove(worker);
+                links.removeFailures(worker);
+                announceEnd(worker);
+                changeHealth(worker, WorkerHealth.HEALTHY, listener);
+            }
+        }
+    }
+
+    private void changeHealth(WorkerState worker, WorkerHealth health, Listener listener) {
+        WorkerHealth previousHealth = worker.health;
+        fleet.setHealth(worker, health);
+        listener.handleHealthChange(worker, previousHealth);
+    }
+
+    private void announceQuarantine(WorkerState worker, String reason) {
+        if (jobs.isEmpty()) {
+            outbox.logMessage(0, formatQuarantine(worker, reason));
+        }
+        jobs.forEach(job -> announceQuarantine(job, worker, reason));
+    }
+
+    private void announceQuarantine(JobRun job, WorkerState worker, String reason) {
+        outbox.logMessage(job.id, formatQuarantine(worker, reason));
+        ledger.recordVerdict(job, worker, reason.lines().findFirst().orElse(""));
+    }
+
+    private static String formatQuarantine(WorkerState worker, String reason) {
+        return "quarantining " + worker + " at " + worker.formatAddress() + ": " + reason;
+    }
+
+    private void announceEnd(WorkerState worker) {
+        String message = "the quarantine of " + worker + " has ended";
+        if (jobs.isEmpty()) {
+            outbox.logMessage(0, message);
+        }
+        jobs.forEach(job -> outbox.logMessage(job.id, message));
+    }
+}
