@@ -1,5 +1,7 @@
 import io.spotline.api.Emitter;
 
+import io.spotline.api.CsvOptions;
+
 import io.spotline.api.TsvOptions;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
@@ -71,7 +73,7 @@ public final class ReaderThroughput implements TaskEnvironment {
             case "bytes" -> new ByteCounter();
             case "text" -> new TextFormat();
             case "tsv" -> new TsvFormat<>(Site.class, TsvOptions.DEFAULT);
-            case "csv" -> new CsvFormat<>(Site.class, ',');
+            case "csv" -> new CsvFormat<>(Site.class, CsvOptions.DEFAULT);
             case "fastq" -> new FastqFormat();
             case "fasta" -> FastaFormat.createWindowFormat(1 << 16);
             case "bed" -> new BedFormat();

@@ -1,8 +1,12 @@
 package io.spotline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** Scans byte arrays eight bytes at a time. Ranges are half-open. */
 public final class ByteArrays {
@@ -11,6 +15,8 @@ public final class ByteArrays {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
+    static final String INVALID_UTF8_MESSAGE = "invalid UTF-8; convert the file to UTF-8";
+
     private ByteArrays() {}
 
     /** Returns the index of the first {@code value} in the range, or {@code end} without one. */
@@ -18,13 +24,38 @@ public final class ByteArrays {
         long pattern = Byte.toUnsignedLong(value) * LOW_BITS;
         int index = start;
         for (int wordsEnd = findWordsEnd(bytes, end); index < wordsEnd; index += Long.BYTES) {
-            long difference = getWord(bytes, index) ^ pattern;
-            long matches = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+            long matches = markZeroBytes(getWord(bytes, index) ^ pattern);
             if (matches != 0) {
                 return Math.min(index + (Long.numberOfTrailingZeros(matches) >>> 3), end);
             }
         }
         while (index < end && bytes[index] != value) {
+            index++;
+        }
+        return Math.min(index, end);
+    }
+
+    /** Like {@link #findByte}, for the first of three values. */
+    public static int findAnyByte(
+            byte[] bytes, int start, int end, byte first, byte second, byte third) {
+        long firstPattern = Byte.toUnsignedLong(first) * LOW_BITS;
+        long secondPattern = Byte.toUnsignedLong(second) * LOW_BITS;
+        long thirdPattern = Byte.toUnsignedLong(third) * LOW_BITS;
+        int index = start;
+        for (int wordsEnd = findWordsEnd(bytes, end); index < wordsEnd; index += Long.BYTES) {
+            long word = getWord(bytes, index);
+            long matches =
+                    markZeroBytes(word ^ firstPattern)
+                            | markZeroBytes(word ^ secondPattern)
+                            | markZeroBytes(word ^ thirdPattern);
+            if (matches != 0) {
+                return Math.min(index + (Long.numberOfTrailingZeros(matches) >>> 3), end);
+            }
+        }
+        while (index < end
+                && bytes[index] != first
+                && bytes[index] != second
+                && bytes[index] != third) {
             index++;
         }
         return Math.min(index, end);
@@ -50,6 +81,24 @@ public final class ByteArrays {
             index++;
         }
         return Math.min(index, end);
+    }
+
+    /** Returns empty if the range is not valid UTF-8. */
+    static Optional<String> decodeUtf8(byte[] bytes, int start, int end) {
+        String text = new String(bytes, start, end - start, UTF_8);
+        // An invalid sequence becomes U+FFFD, which then encodes to other bytes.
+        if (text.indexOf('\uFFFD') >= 0) {
+            byte[] encoded = text.getBytes(UTF_8);
+            if (!Arrays.equals(bytes, start, end, encoded, 0, encoded.length)) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(text);
+    }
+
+    /** Sets the high bit of the lowest zero byte, and possibly of higher bytes. */
+    private static long markZeroBytes(long word) {
+        return (word - LOW_BITS) & ~word & HIGH_BITS;
     }
 
     /** Returns the eight bytes from {@code index}, the first one in the low bits. */

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 
 /**
@@ -186,17 +184,8 @@ public final class LineReader implements Closeable {
 
     /** Decodes a range of the buffer; invalid UTF-8 is a {@link MalformedRecordException}. */
     public String decodeRange(int start, int end) {
-        String text = new String(buffer, start, end - start, UTF_8);
-        if (text.indexOf('\uFFFD') < 0) {
-            return text;
-        }
-        try {
-            return UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(buffer, start, end - start))
-                    .toString();
-        } catch (CharacterCodingException exception) {
-            throw createException("invalid UTF-8; convert the file to UTF-8");
-        }
+        return ByteArrays.decodeUtf8(buffer, start, end)
+                .orElseThrow(() -> createException(ByteArrays.INVALID_UTF8_MESSAGE));
     }
 
     /** Returns an exception that names the position of the current line and {@code cause}. */

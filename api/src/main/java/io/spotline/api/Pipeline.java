@@ -50,11 +50,12 @@ public interface Pipeline {
 
     <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type, TsvOptions options);
 
-    /**
-     * Reads RFC 4180 files, with quoting, and maps columns as {@link #readTsvWithHeader} does. One
-     * task reads a whole file.
-     */
-    <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator);
+    /** Reads RFC 4180 files, with quoting, and maps columns as {@link #readTsvWithHeader} does. */
+    default <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator) {
+        return readCsv(glob, type, CsvOptions.DEFAULT.withSeparator(String.valueOf(separator)));
+    }
+
+    <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, CsvOptions options);
 
     <T> Dataset<T> read(String glob, InputFormat<T> format);
 
@@ -86,7 +87,11 @@ public interface Pipeline {
     <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type, TsvOptions options);
 
     /** Returns the records that {@link #readCsv} would read. */
-    <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator);
+    default <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator) {
+        return loadCsv(glob, type, CsvOptions.DEFAULT.withSeparator(String.valueOf(separator)));
+    }
+
+    <T extends Record> List<T> loadCsv(String glob, Class<T> type, CsvOptions options);
 
     /** Returns the records that {@link #read(String, InputFormat)} would read. */
     <T> List<T> load(String glob, InputFormat<T> format);

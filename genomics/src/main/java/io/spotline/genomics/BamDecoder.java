@@ -156,6 +156,8 @@ final class BamDecoder {
                     appendNumber(bytes, elementType);
                 }
             }
+            // Not in the specification, but htslib reads and writes it.
+            case 'd' -> text.append("d:").append(bytes.getDouble());
             default -> {
                 text.append(type == 'f' ? "f:" : "i:");
                 appendNumber(bytes, type);

@@ -8,12 +8,15 @@ import java.io.IOException;
 import java.util.regex.Pattern;
 
 /**
- * BED with three or more columns, which tabs or, in a line without a tab, spaces separate. Comment,
- * track and browser lines are skipped.
+ * BED with three or more columns, which tabs separate, or any spaces and tabs if tabs do not
+ * separate the first three. Comment, track and browser lines are skipped.
  */
 public final class BedFormat extends TabularFormat<BedRecord> {
     private static final int MIN_FIELD_COUNT = 3;
     private static final int MAX_FIELD_COUNT = 7;
+    private static final int SCORE_INDEX = 4;
+    private static final Pattern COORDINATE = Pattern.compile(" *[^ ]+ *");
+    private static final Pattern SCORE = Pattern.compile("[-+0-9.eE]+");
     private static final Pattern DIRECTIVE = Pattern.compile("(track|browser)( |$)");
 
     public BedFormat() {
@@ -28,7 +31,28 @@ public final class BedFormat extends TabularFormat<BedRecord> {
     @Override
     int splitLine(TabFields fields, int maxFieldCount) {
         int fieldCount = fields.splitLine(maxFieldCount);
-        return fieldCount > 1 ? fieldCount : fields.splitLineAtSpaces(maxFieldCount);
+        if (fieldCount >= MIN_FIELD_COUNT && hasSeparateCoordinates(fields)) {
+            return fieldCount;
+        }
+        boolean hasTab = fieldCount > 1;
+        fieldCount = fields.splitLineAtSpaces(maxFieldCount);
+        // A space inside a name would shift the columns.
+        if (hasTab
+                && !fields.isNull(SCORE_INDEX)
+                && !SCORE.matcher(fields.decodeString(SCORE_INDEX)).matches()) {
+            throw fields.createException(
+                    SCORE_INDEX,
+                    "a numeric score; the line mixes tabs and spaces as separators, so its values cannot contain spaces");
+        }
+        return fieldCount;
+    }
+
+    private static boolean hasSeparateCoordinates(TabFields fields) {
+        if (!fields.containsSpace(MIN_FIELD_COUNT)) {
+            return fields.getLength(1) > 0 && fields.getLength(2) > 0;
+        }
+        return COORDINATE.matcher(fields.decodeString(1)).matches()
+                && COORDINATE.matcher(fields.decodeString(2)).matches();
     }
 
     private static boolean isHeaderLine(LineReader lines) {

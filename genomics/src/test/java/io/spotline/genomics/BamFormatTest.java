@@ -15,6 +15,8 @@ import htsjdk.samtools.util.BinaryCodec;
 import io.spotline.api.MalformedRecordException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -65,6 +67,18 @@ class BamFormatTest {
                     .as("splitBytes=%d", splitBytes)
                     .isEqualTo(lines);
         }
+    }
+
+    @Test
+    void readsDoubleTag() throws IOException {
+        // The string and its terminator take the eight bytes of a double.
+        byte[] bytes = encodeBam(List.of(LINES.getLast() + "\tXD:Z:1234567"));
+        ByteBuffer.wrap(bytes, bytes.length - 9, 9)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put((byte) 'd')
+                .putDouble(0.1);
+
+        assertThat(readLines(bytes, WHOLE_FILE)).containsExactly(LINES.getLast() + "\tXD:d:0.1");
     }
 
     @Test

@@ -162,6 +162,19 @@ class TextFormatsTest {
                 .containsExactly("AC|II", "AC|II", "AC|II");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"chr1 1\t2 g 0", "chr1\t1 2\tg\t0", "chr1\t1\t2 g 0", "chr1\t\t1 \t2\tg\t0"})
+    void readsBedWithMixedSeparators(String line) throws IOException {
+        assertThat(readRecords(new BedFormat(), line, WHOLE_FILE))
+                .containsExactly(new BedRecord("chr1", 1, 2, "g", "0", null, null));
+    }
+
+    @Test
+    void rejectsSpaceInNameAmongMixedSeparators() {
+        assertRejected(new BedFormat(), "chr1 1 2\tmy gene\t0\n", "mixes tabs and spaces");
+    }
+
     @Test
     void readsSpaceSeparatedBed() throws IOException {
         assertThat(readRecords(new BedFormat(), "chr1 1 2\n chr1  3 4 g 0 + 5  6 \n", 5))

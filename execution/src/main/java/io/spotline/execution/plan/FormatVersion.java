@@ -8,7 +8,10 @@ import io.spotline.protocol.message.JobStart;
  * {@code StageGraph.format_version}.
  */
 enum FormatVersion {
-    /** Up to release 0.2.0: commands run under {@code LC_ALL=C}, and TSV quotes are literal. */
+    /**
+     * Up to release 0.2.0: commands run under {@code LC_ALL=C}, TSV quotes are literal, and CSV
+     * files are not split.
+     */
     V0(0),
     V1(1);
 

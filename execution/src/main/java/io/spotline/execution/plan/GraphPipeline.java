@@ -1,5 +1,6 @@
 package io.spotline.execution.plan;
 
+import io.spotline.api.CsvOptions;
 import io.spotline.api.Dataset;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.InputFormat;
@@ -73,8 +74,11 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
-    public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, char separator) {
-        return addFileSource(glob, new CsvFormat<>(type, separator)).addFunctions(separator);
+    public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, CsvOptions options) {
+        CsvOptions pinnedOptions =
+                graph.formatVersion == FormatVersion.V0 ? options.withoutSplitting() : options;
+        return addFileSource(glob, new CsvFormat<>(type, pinnedOptions))
+                .addFunctions(options.toString());
     }
 
     @Override
@@ -133,8 +137,8 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
-    public <T extends Record> List<T> loadCsv(String glob, Class<T> type, char separator) {
-        return load(glob, new CsvFormat<>(type, separator));
+    public <T extends Record> List<T> loadCsv(String glob, Class<T> type, CsvOptions options) {
+        return load(glob, new CsvFormat<>(type, options));
     }
 
     @Override

@@ -12,12 +12,16 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +32,12 @@ public final class PinnedInputs {
     /** The limit on the files' stored bytes, which the leader sends to every worker. */
     public static final int MAX_BYTES = 1 << 20;
 
+    private static final int MAX_NAMED_ROW_COUNT = 3;
+
     private final @Nullable ObjectStore store;
     private final Map<String, PinnedInput> inputsByGlob = new LinkedHashMap<>();
+    private final Map<String, List<?>> loadedRecordsByGlob =
+            Collections.synchronizedMap(new LinkedHashMap<>());
     private long byteCount;
     private volatile boolean isClosed;
 
@@ -50,7 +58,53 @@ public final class PinnedInputs {
         } catch (MalformedRecordException | IOException exception) {
             throw new IllegalArgumentException(exception.getMessage(), exception);
         }
+        loadedRecordsByGlob.put(glob, records);
         return Collections.unmodifiableList(records);
+    }
+
+    /**
+     * Returns {@code exception} of {@code Job.define}, with the loaded rows that may explain it.
+     */
+    RuntimeException addNullCells(NullPointerException exception) {
+        StringJoiner rows = new StringJoiner("; ");
+        loadedRecordsByGlob.forEach(
+                (glob, records) ->
+                        IntStream.range(0, records.size())
+                                .filter(index -> hasNullComponent(records.get(index)))
+                                .limit(MAX_NAMED_ROW_COUNT)
+                                .forEach(
+                                        index ->
+                                                rows.add(
+                                                        "data row %d of %s is %.300s"
+                                                                .formatted(
+                                                                        index + 1,
+                                                                        glob,
+                                                                        records.get(index)))));
+        if (rows.length() == 0) {
+            return exception;
+        }
+        RuntimeException explained =
+                new IllegalArgumentException(
+                        exception + ". An empty cell is loaded as null: " + rows, exception);
+        explained.setStackTrace(exception.getStackTrace());
+        return explained;
+    }
+
+    private static boolean hasNullComponent(Object value) {
+        try {
+            for (RecordComponent component :
+                    value instanceof Record
+                            ? value.getClass().getRecordComponents()
+                            : new RecordComponent[0]) {
+                Field field = value.getClass().getDeclaredField(component.getName());
+                if (field.trySetAccessible() && field.get(value) == null) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException("Cannot read " + value.getClass(), exception);
+        }
     }
 
     byte[] loadBytes(String glob) {

@@ -64,7 +64,11 @@ public final class PlannedJob implements LoadedJob {
         try {
             Graph graph = new Graph(FormatVersion.findVersion(context));
             PinnedInputs pinnedInputs = context.createPinnedInputs();
-            job.define(new GraphPipeline(graph, context.arguments(), pinnedInputs));
+            try {
+                job.define(new GraphPipeline(graph, context.arguments(), pinnedInputs));
+            } catch (NullPointerException exception) {
+                throw pinnedInputs.addNullCells(exception);
+            }
             List<PlannedStage> stages =
                     Planner.planStages(graph.closeGraph(), findBroadcastLimit(graph, context));
             StageGraph.Builder stageGraph =

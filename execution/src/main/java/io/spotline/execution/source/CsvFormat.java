@@ -1,44 +1,32 @@
 package io.spotline.execution.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import io.spotline.api.BinarySignatures;
+import io.spotline.api.CsvOptions;
 import io.spotline.api.Emitter;
-import io.spotline.api.Fields;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
-import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.PushbackInputStream;
-import java.io.PushbackReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * RFC 4180 files with a header; columns map to record components by name. Not splittable, because a
- * line break can be inside a quoted field.
- */
+/** Delimited files with RFC 4180 quoting. */
 public final class CsvFormat<T> implements InputFormat<T> {
+    /**
+     * @param fieldIndexes the field of each component
+     * @param isAtFileStart whether no line precedes the header
+     */
+    private record Header(CsvLayout layout, List<Integer> fieldIndexes, boolean isAtFileStart) {}
+
     private final Class<T> type;
-    private final char separator;
+    private final CsvOptions options;
     private final RowParser<T> parser;
 
     /** Throws {@link IllegalArgumentException} unless {@code type} is a record of scalars. */
-    public CsvFormat(Class<T> type, char separator) {
-        if (separator == '"' || separator == '\r' || separator == '\n') {
-            throw new IllegalArgumentException("separator must not be a quote or a line break");
-        }
+    public CsvFormat(Class<T> type, CsvOptions options) {
         this.type = type;
-        this.separator = separator;
+        this.options = options;
         this.parser = new RowParser<>(type);
     }
 
@@ -49,121 +37,112 @@ public final class CsvFormat<T> implements InputFormat<T> {
 
     @Override
     public boolean isSplittable() {
-        return false;
+        return options.isSplittable();
     }
 
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        try (PushbackInputStream content =
-                new PushbackInputStream(split.openContent(), BinarySignatures.PREFIX_BYTES)) {
-            byte[] prefix = content.readNBytes(BinarySignatures.PREFIX_BYTES);
-            BinarySignatures.rejectBinaryContent(prefix, prefix.length);
-            content.unread(prefix);
-            PushbackReader text =
-                    new PushbackReader(new InputStreamReader(content, UTF_8.newDecoder()));
-            int firstCharacter = text.read();
-            if (firstCharacter != '\uFEFF' && firstCharacter >= 0) {
-                text.unread(firstCharacter);
-            }
-            CsvFields row =
-                    new CsvFields(
-                            CsvReader.builder()
-                                    .fieldSeparator(separator)
-                                    .allowUnclosedQuote(false)
-                                    .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                                    .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                                    .ofCsvRecord(text)
-                                    .iterator());
-            readRows(row, output);
-        } catch (CharacterCodingException exception) {
-            throwAtInvalidLine(split);
-            throw exception;
-        }
-    }
-
-    /** The decoder reads ahead of the parser, so only a second pass finds the line number. */
-    private static void throwAtInvalidLine(FileSplit split) throws IOException {
-        try (LineReader lines = LineReader.open(split)) {
-            while (lines.readLine()) {
-                lines.decodeLine();
-            }
-        }
-    }
-
-    private void readRows(CsvFields row, Emitter<T> output) throws IOException {
-        do {
-            if (!row.readRow()) {
+        Header header;
+        try (CsvRows rows = new CsvRows(split.getWholeFile(), options, /* isProbe= */ false)) {
+            rows.findFirstLine();
+            header = readHeader(rows);
+            if (header == null) {
                 return;
             }
-        } while (row.isBlank());
-        int columnCount = row.values.size();
-        int[] fieldIndexes = parser.findFieldIndexes(row.values);
-        while (row.readRow()) {
-            // Spreadsheets save an empty row as separators alone.
-            if (row.values.getFirst().isEmpty() && row.values.stream().allMatch(String::isEmpty)) {
-                continue;
-            }
-            if (row.values.size() != columnCount) {
-                if (row.isBlank()) {
-                    continue;
+            // Only the first split can tell the lines before the header from rows.
+            if (split.isWholeFile() || !header.isAtFileStart()) {
+                if (split.isFirst()) {
+                    readRows(rows, header, output);
                 }
-                throw row.createRowException(
-                        "found %d columns, expected %d as in the header"
-                                .formatted(row.values.size(), columnCount));
+                return;
             }
-            output.emit(parser.parseRow(row, fieldIndexes));
+        }
+        try (CsvRows rows = new CsvRows(split, options, /* isProbe= */ false)) {
+            if (!rows.findFirstLine()) {
+                return;
+            }
+            if (split.isFirst()) {
+                if (options.hasHeader() && rows.readRow()) {
+                    CsvBoundaries.checkLongRow(rows, header.layout());
+                }
+            } else if (CsvBoundaries.startsInQuotes((ObjectSplit) split, header.layout())) {
+                skipContinuedRows(rows);
+            }
+            readRows(rows, header, output);
         }
     }
 
-    private static final class CsvFields extends Fields {
-        private final Iterator<CsvRecord> records;
-        private List<String> values = List.of();
-        private long lineNumber;
-
-        CsvFields(Iterator<CsvRecord> records) {
-            this.records = records;
+    /** An earlier split owns the rows up to the next one that ends with a line feed. */
+    private static void skipContinuedRows(CsvRows rows) throws IOException {
+        boolean hasRow = rows.readRow(/* startsInQuotes= */ true);
+        while (hasRow && !rows.endsWithLineFeed()) {
+            hasRow = rows.readRow();
         }
+    }
 
-        boolean readRow() throws IOException {
-            try {
-                if (!records.hasNext()) {
-                    return false;
-                }
-                CsvRecord record = records.next();
-                values = record.getFields();
-                lineNumber = record.getStartingLineNumber();
-                return true;
-            } catch (UncheckedIOException exception) {
-                throw Objects.requireNonNull(exception.getCause());
-            } catch (CsvParseException exception) {
-                // The library also wraps what the content throws for corrupt compressed data.
-                Throwable cause = exception.getCause() == null ? exception : exception.getCause();
-                if (!(cause instanceof CsvParseException
-                        || cause instanceof MalformedRecordException)) {
-                    throw exception;
-                }
-                throw new MalformedRecordException(
-                        "after line " + lineNumber + ": " + cause.getMessage());
+    /** Returns null for a file that has only blank lines. */
+    private @Nullable Header readHeader(CsvRows rows) throws IOException {
+        boolean isAtFileStart = options.section().isEmpty();
+        if (!isAtFileStart) {
+            skipToSection(rows, options.section().orElseThrow());
+        }
+        if (!options.hasHeader()) {
+            int columnCount = parser.getComponentNames().size();
+            return new Header(
+                    new CsvLayout(options, columnCount),
+                    IntStream.range(0, columnCount).boxed().toList(),
+                    isAtFileStart);
+        }
+        for (; rows.readRow(); isAtFileStart = false) {
+            if (!rows.isBlank() && rows.countFilledFields() > 0) {
+                List<String> names = rows.decodeFields();
+                int columnCount =
+                        options.section().isPresent() ? rows.countFilledFields() : names.size();
+                return new Header(
+                        new CsvLayout(options, columnCount),
+                        IntStream.of(parser.findFieldIndexes(names)).boxed().toList(),
+                        isAtFileStart);
             }
         }
+        return null;
+    }
 
-        boolean isBlank() {
-            return values.size() == 1 && values.getFirst().isBlank();
+    private static void skipToSection(CsvRows rows, String section) throws IOException {
+        List<String> otherSections = new ArrayList<>();
+        while (rows.readRow()) {
+            if (isSectionTitle(rows)) {
+                String title = rows.decodeString(0).strip();
+                if (title.equalsIgnoreCase("[" + section + "]")) {
+                    return;
+                }
+                otherSections.add(title);
+            }
         }
+        throw new MalformedRecordException(
+                "the file has no section [%s]; its sections are %.500s"
+                        .formatted(section, otherSections));
+    }
 
-        @Override
-        public boolean isNull(int index) {
-            return values.get(index).isEmpty();
-        }
+    private static boolean isSectionTitle(CsvRows row) {
+        return row.countFilledFields() == 1
+                && row.startsWith(0, (byte) '[')
+                && row.decodeString(0).strip().endsWith("]");
+    }
 
-        @Override
-        public String decodeString(int index) {
-            return values.get(index);
-        }
-
-        @Override
-        protected MalformedRecordException createRowException(String cause) {
-            return new MalformedRecordException("line " + lineNumber + ": " + cause);
+    private void readRows(CsvRows rows, Header header, Emitter<T> output) throws IOException {
+        CsvLayout layout = header.layout();
+        int[] fieldIndexes = header.fieldIndexes().stream().mapToInt(Integer::intValue).toArray();
+        boolean hasSections = options.section().isPresent();
+        while (rows.readRow() && !(hasSections && isSectionTitle(rows))) {
+            CsvBoundaries.checkLongRow(rows, layout);
+            if (layout.skipsRow(rows)) {
+                continue;
+            }
+            if (!layout.hasExpectedColumns(rows)) {
+                throw layout.createColumnException(rows);
+            }
+            rows.unescapeQuotes();
+            output.emit(parser.parseRow(rows, fieldIndexes));
         }
     }
 }

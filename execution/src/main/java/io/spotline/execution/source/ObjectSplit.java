@@ -50,6 +50,18 @@ record ObjectSplit(
         return Optional.of(new ObjectSplit(firstObject, null, opener, /* memoryBudgetBytes= */ 0));
     }
 
+    /**
+     * Returns the split of up to {@code byteCount} stored bytes that ends where this one starts.
+     */
+    ObjectSplit getPrecedingSplit(long byteCount) {
+        InputSplit preceding =
+                split.toBuilder()
+                        .setStartOffset(Math.max(0, split.getStartOffset() - byteCount))
+                        .setEndOffset(split.getStartOffset())
+                        .build();
+        return new ObjectSplit(preceding, firstObject, opener, memoryBudgetBytes);
+    }
+
     static InputSplit extendToWholeObject(InputSplit split) {
         return split.toBuilder().setStartOffset(0).setEndOffset(split.getObjectLength()).build();
     }

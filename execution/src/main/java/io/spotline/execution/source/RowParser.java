@@ -1,9 +1,12 @@
 package io.spotline.execution.source;
 
 import static java.lang.invoke.MethodType.methodType;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.api.ByteFields;
 import io.spotline.api.Fields;
 import io.spotline.api.MalformedRecordException;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -12,9 +15,13 @@ import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Builds records from the fields of a row, through one method handle that the JIT inlines. */
 final class RowParser<T> {
+    private static final Pattern SECTION_TITLE = Pattern.compile("\\[\\w+]");
+
     private final Class<T> type;
     private final MethodHandle parseRow;
 
@@ -69,6 +76,11 @@ final class RowParser<T> {
         for (int index = 0; index < fieldIndexes.length; index++) {
             String name = normalizeName(componentNames.get(index));
             fieldIndexes[index] = columnNames.indexOf(name);
+            if (fieldIndexes[index] < 0 && SECTION_TITLE.matcher(header.getFirst()).lookingAt()) {
+                throw new MalformedRecordException(
+                        "the file starts with the section %.80s, as an Illumina sample sheet does; select its table with loadCsv(glob, type, CsvOptions.DEFAULT.withSection(\"Data\")), or \"BCLConvert_Data\" for version 2"
+                                .formatted(header.getFirst()));
+            }
             if (fieldIndexes[index] < 0 || fieldIndexes[index] != columnNames.lastIndexOf(name)) {
                 throw new MalformedRecordException(
                         "the header has %s column \"%s\"; check the separator and that the header is the first line. Found %d columns: %.500s"
@@ -83,14 +95,39 @@ final class RowParser<T> {
     }
 
     /** Reads component {@code i} from field {@code fieldIndexes[i]}. */
-    T parseRow(Fields fields, int[] fieldIndexes) {
+    T parseRow(ByteFields fields, int[] fieldIndexes) {
         try {
-            return type.cast((Object) parseRow.invokeExact(fields, fieldIndexes));
-        } catch (RuntimeException | Error exception) {
+            return type.cast((Object) parseRow.invokeExact((Fields) fields, fieldIndexes));
+        } catch (MalformedRecordException | UncheckedIOException | Error exception) {
             throw exception;
+        } catch (RuntimeException exception) {
+            throw createConstructorException(fields, fieldIndexes, exception);
         } catch (Throwable exception) {
             throw new UndeclaredThrowableException(exception);
         }
+    }
+
+    private MalformedRecordException createConstructorException(
+            ByteFields fields, int[] fieldIndexes, RuntimeException cause) {
+        List<String> names = getComponentNames();
+        StringJoiner values = new StringJoiner(", ");
+        for (int index = 0; index < fieldIndexes.length; index++) {
+            int fieldIndex = fieldIndexes[index];
+            values.add(
+                    fields.isNull(fieldIndex)
+                            ? "%s=null (column %d has no value)"
+                                    .formatted(names.get(index), fieldIndex + 1)
+                            : "%s=%.80s"
+                                    .formatted(
+                                            names.get(index),
+                                            new String(fields.copyBytes(fieldIndex), UTF_8)));
+        }
+        MalformedRecordException exception =
+                fields.createRowException(
+                        "the constructor of %s threw %s for %s"
+                                .formatted(type.getSimpleName(), cause, values));
+        exception.setStackTrace(cause.getStackTrace());
+        return exception;
     }
 
     private static String normalizeName(String name) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.api.CsvOptions;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.InvalidJobException;
@@ -106,6 +107,48 @@ class PinnedInputsTest {
 
         assertRefusal(pipeline -> pipeline.loadText(directory + "/absent.txt"), "absent.txt");
         assertRefusal(pipeline -> pipeline.loadCsv(sheet, Sample.class, ','), "sheet.csv: line 3");
+    }
+
+    @Test
+    void namesRowWithEmptyCellAfterNullPointerException() throws Exception {
+        @SuppressWarnings("UnusedMethod") // The reader calls the constructor.
+        record Stripped(String name) {
+            Stripped {
+                name = name.strip();
+            }
+        }
+        String sheet = writeFile("sheet.csv", "name,lane\na,1\n,2\n");
+
+        assertRefusal(
+                pipeline -> pipeline.loadCsv(sheet, Sample.class, ',').getLast().name().length(),
+                "data row 2 of " + sheet + " is Sample[name=null, lane=2]");
+        assertRefusal(
+                pipeline -> pipeline.loadCsv(sheet, Stripped.class, ','),
+                "sheet.csv: line 3: the constructor of Stripped threw java.lang.NullPointerException");
+    }
+
+    @Test
+    void loadsSectionOfIlluminaSampleSheet() throws Exception {
+        String sheet =
+                writeFile(
+                        "SampleSheet.csv",
+                        "[Header],,\r\nDate,1/2/2024,\r\n,,\r\n[Data],,\r\nLane,Name,\r\n1,a,\r\n2,b\r\n,,\r\n[Cloud_Data]\r\nx,y,z\r\n");
+
+        assertThat(
+                        load(
+                                pipeline ->
+                                        pipeline.loadCsv(
+                                                sheet,
+                                                Sample.class,
+                                                CsvOptions.DEFAULT.withSection("Data"))))
+                .isEqualTo(List.of(new Sample("a", 1), new Sample("b", 2)));
+        assertRefusal(
+                pipeline -> pipeline.loadCsv(sheet, Sample.class, ','), "withSection(\"Data\")");
+        assertRefusal(
+                pipeline ->
+                        pipeline.loadCsv(
+                                sheet, Sample.class, CsvOptions.DEFAULT.withSection("Reads")),
+                "its sections are [[Header], [Data], [Cloud_Data]]");
     }
 
     @Test

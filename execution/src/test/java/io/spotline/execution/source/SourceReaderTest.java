@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import io.spotline.api.CsvOptions;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
@@ -86,7 +87,8 @@ class SourceReaderTest {
         String text = "name,score,weight\n" + "a,1,1\n".repeat(5_000) + "Müller,1,1\n";
         InMemoryObject object = new InMemoryObject(text.getBytes(ISO_8859_1));
 
-        assertThatThrownBy(() -> object.readRecords(new CsvFormat<>(Score.class, ',')))
+        assertThatThrownBy(
+                        () -> object.readRecords(new CsvFormat<>(Score.class, CsvOptions.DEFAULT)))
                 .isInstanceOf(MalformedRecordException.class)
                 .hasMessageStartingWith(InMemoryObject.URI + ": line 5002: invalid UTF-8");
     }
@@ -113,7 +115,8 @@ class SourceReaderTest {
                         .setEndOffset(bytes.length)
                         .build();
 
-        for (InputFormat<?> format : List.of(new TextFormat(), new CsvFormat<>(Score.class, ','))) {
+        for (InputFormat<?> format :
+                List.of(new TextFormat(), new CsvFormat<>(Score.class, CsvOptions.DEFAULT))) {
             assertThatThrownBy(() -> object.readRecords(format))
                     .isInstanceOf(MalformedRecordException.class)
                     .hasMessageContaining(expectedName);
@@ -184,7 +187,7 @@ class SourceReaderTest {
     void readsNoRowsFromEmptyTable(String text) throws IOException {
         InMemoryObject object = new InMemoryObject(text);
 
-        assertThat(object.readRecords(new CsvFormat<>(Score.class, ','))).isEmpty();
+        assertThat(object.readRecords(new CsvFormat<>(Score.class, CsvOptions.DEFAULT))).isEmpty();
         assertThat(
                         object.readRecords(
                                 TsvFormat.createHeaderFormat(Score.class, TsvOptions.DEFAULT), 2))

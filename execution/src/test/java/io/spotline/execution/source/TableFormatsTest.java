@@ -3,6 +3,7 @@ package io.spotline.execution.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.api.CsvOptions;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TsvOptions;
 import java.io.IOException;
@@ -78,7 +79,9 @@ class TableFormatsTest {
     void skipsRowsOfOnlySeparatorsBelowHeader() throws IOException {
         String text = "name,sample_id\n,\n,1\n,\n";
 
-        assertThat(new InMemoryObject(text).readRecords(new CsvFormat<>(Sample.class, ',')))
+        assertThat(
+                        new InMemoryObject(text)
+                                .readRecords(new CsvFormat<>(Sample.class, CsvOptions.DEFAULT)))
                 .containsExactly(new Sample(1, null));
         assertThat(
                         new InMemoryObject(text.replace(',', '\t'))
@@ -178,7 +181,12 @@ class TableFormatsTest {
     void readsQuotedCsvByColumnName() throws IOException {
         String text = "\uFEFF\"name\";sample_id\r\n\"a;\"\"b\"\"\nc\";1\r\n;2\r\n.;3\r\n \r\n\r\n";
 
-        assertThat(new InMemoryObject(text).readRecords(new CsvFormat<>(Sample.class, ';')))
+        assertThat(
+                        new InMemoryObject(text)
+                                .readRecords(
+                                        new CsvFormat<>(
+                                                Sample.class,
+                                                CsvOptions.DEFAULT.withSeparator(";"))))
                 .containsExactly(
                         new Sample(1, "a;\"b\"\nc"), new Sample(2, null), new Sample(3, "."));
     }
@@ -192,13 +200,14 @@ class TableFormatsTest {
                     sampleId,name,NAME      | more than one column "name"
                     sampleId,name/1,a/2,b,c | line 3: found 3 columns, expected 2
                     sampleId,name/x,a       | line 2: column 1 is "x"
-                    sampleId,name/1,"a/2,b  | after line 1
-                    sampleId,name/1,"a"b    | after line 1
+                    sampleId,name/1,"a/2,b  | line 2: the quote that opens column 2 is not closed
+                    sampleId,name/1,"a"b    | line 2: column 2 has text after its closing quote
                     """)
     void rejectsBadCsv(String text, String expectedMessage) {
         InMemoryObject object = new InMemoryObject(text.replace('/', '\n'));
 
-        assertThatThrownBy(() -> object.readRecords(new CsvFormat<>(Sample.class, ',')))
+        assertThatThrownBy(
+                        () -> object.readRecords(new CsvFormat<>(Sample.class, CsvOptions.DEFAULT)))
                 .isInstanceOf(MalformedRecordException.class)
                 .hasMessageContaining(expectedMessage);
     }
@@ -211,7 +220,7 @@ class TableFormatsTest {
         try {
             assertThat(
                             new InMemoryObject("sampleId,name\n" + rows)
-                                    .readRecords(new CsvFormat<>(Sample.class, ',')))
+                                    .readRecords(new CsvFormat<>(Sample.class, CsvOptions.DEFAULT)))
                     .hasSizeLessThanOrEqualTo(rows.length());
             assertThat(
                             new InMemoryObject(rows)

@@ -1,0 +1,97 @@
+package io.spotline.api;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Fields that are ranges of a buffer of UTF-8 text. Plain numbers are parsed without a string. */
+public abstract class ByteFields extends Fields {
+    private static final int MAX_SAFE_DIGIT_COUNT = 18;
+    // A double holds these digits and powers exactly, so one division rounds correctly.
+    private static final int MAX_EXACT_DIGIT_COUNT = 15;
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(MAX_EXACT_DIGIT_COUNT).toArray();
+
+    protected abstract byte[] getBuffer();
+
+    protected abstract int getStart(int index);
+
+    protected abstract int getEnd(int index);
+
+    @Override
+    public abstract MalformedRecordException createRowException(String cause);
+
+    public int getLength(int index) {
+        return getEnd(index) - getStart(index);
+    }
+
+    public boolean startsWith(int index, byte value) {
+        return getLength(index) > 0 && getBuffer()[getStart(index)] == value;
+    }
+
+    @Override
+    public String decodeString(int index) {
+        return ByteArrays.decodeUtf8(getBuffer(), getStart(index), getEnd(index))
+                .orElseThrow(() -> createRowException(ByteArrays.INVALID_UTF8_MESSAGE));
+    }
+
+    @Override
+    public byte[] copyBytes(int index) {
+        return Arrays.copyOfRange(getBuffer(), getStart(index), getEnd(index));
+    }
+
+    @Override
+    public long parseInteger(int index, long min, long max) {
+        int digitCount = getLength(index);
+        if (digitCount > 0 && digitCount <= MAX_SAFE_DIGIT_COUNT) {
+            long value = parseDigits(getBuffer(), getEnd(index), digitCount);
+            if (value >= 0 && value >= min && value <= max) {
+                return value;
+            }
+        }
+        return super.parseInteger(index, min, max);
+    }
+
+    @Override
+    public double parseDouble(int index) {
+        byte[] buffer = getBuffer();
+        boolean isNegative = startsWith(index, (byte) '-');
+        int start = getStart(index) + (isNegative ? 1 : 0);
+        int end = getEnd(index);
+        int pointIndex = ByteArrays.findByte(buffer, start, end, (byte) '.');
+        int fractionLength = Math.max(0, end - pointIndex - 1);
+        if (pointIndex > start && pointIndex - start + fractionLength <= MAX_EXACT_DIGIT_COUNT) {
+            long whole = parseDigits(buffer, pointIndex, pointIndex - start);
+            long fraction = fractionLength == 0 ? 0 : parseDigits(buffer, end, fractionLength);
+            if (whole >= 0 && fraction >= 0) {
+                long scale = POWERS_OF_TEN[fractionLength];
+                double value = (double) (whole * scale + fraction) / scale;
+                return isNegative ? -value : value;
+            }
+        }
+        return super.parseDouble(index);
+    }
+
+    /**
+     * Parses the digits before {@code end}, eight at a time and without a branch per digit. Returns
+     * -1 if a byte is no digit, or if a word would start before the buffer.
+     */
+    private static long parseDigits(byte[] buffer, int end, int digitCount) {
+        if (end < Long.BYTES) {
+            return -1;
+        }
+        long word = ByteArrays.getWord(buffer, end - Long.BYTES) ^ 0x3030303030303030L;
+        word &= -1L << (Byte.SIZE * Math.max(Long.BYTES - digitCount, 0));
+        if (((word | (word + 0x7676767676767676L)) & 0x8080808080808080L) != 0) {
+            return -1;
+        }
+        // Each step joins neighboring numbers: digits to pairs, pairs to fours, and fours to eight.
+        word = (word * 10 + (word >>> 8)) & 0x00ff00ff00ff00ffL;
+        word = (word * 100 + (word >>> 16)) & 0x0000ffff0000ffffL;
+        long value = (word * 10_000 + (word >>> 32)) & 0xffffffffL;
+        if (digitCount <= Long.BYTES) {
+            return value;
+        }
+        long leadingValue = parseDigits(buffer, end - Long.BYTES, digitCount - Long.BYTES);
+        return leadingValue < 0 ? -1 : leadingValue * 100_000_000 + value;
+    }
+}

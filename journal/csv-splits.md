@@ -1,0 +1,29 @@
+# Splitting CSV files
+
+## Problem
+
+One task read a whole CSV file, because a line break can be inside a quoted value. For a 1.5 GB file on 8 cores, that took 8.3 s against DuckDB's 1.4 s.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Count the quotes of each split in an earlier stage | Exact, but reads the input twice, and the store's bandwidth is the limit of a large job. |
+| Guess from the text after the boundary, and let the previous split verify the guess | A wrong guess can only fail the job. In `text",3` the quote either closes a value or is an inch mark, and both occur in real files. |
+| Parse from the start of the file whenever the guess is uncertain | Quadratic in the number of splits for those same files. |
+| **Parse a window before the split under both hypotheses** | |
+
+## Design
+
+At a line feed, the parser is either between rows or inside quotes. The reader parses the 16 KiB before its split from both states. A hypothesis
+fails at text after a closing quote, or at a row with a wrong column count. The true one fails only in an invalid file, and then an earlier split fails
+the job. So one survivor, or two that reach the same state, are exact, and nothing needs verifying. Otherwise the window grows twelvefold, up to the start of the file.
+
+Text without quotes never refutes "inside", and it is the commonest case. After 128 KiB of valid rows it is presumed to be outside. The split that owns
+a value that could defeat this presumption fails the job, whether or not a later split was misled; checking only the next split's verdict would
+miss the second split inside one value. A file whose every row is valid under both hypotheses, such as `",\n",",\n"`, is read correctly in quadratic time.
+
+FastCSV cannot start inside quotes or report byte offsets, and it creates a string for every field. `CsvRows` replaces it, and the tests compare
+the two on random valid and damaged files, so unfinished jobs of earlier releases keep their records.
