@@ -113,7 +113,7 @@ class CommandsIT {
         assertThat(events)
                 .filteredOn(
                         event -> event.has("cat") && event.get("cat").getAsString().equals("stage"))
-                .hasSize(2);
+                .hasSize(5);
     }
 
     @Test
