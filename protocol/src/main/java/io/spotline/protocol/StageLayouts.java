@@ -248,7 +248,7 @@ public final class StageLayouts {
     }
 
     /** The inverse of {@link #computeBoundary}. */
-    private static int findRangeIndex(int unitCount, int rangeCount, int unitIndex) {
+    static int findRangeIndex(int unitCount, int rangeCount, int unitIndex) {
         return (int) (((unitIndex + 1L) * rangeCount - 1) / unitCount);
     }
 
