@@ -14,14 +14,17 @@ public interface RangeEnvironment {
      * @param firstInputDigest the digest of the items before the first piece, as its attempt saw
      *     them
      */
-    record Pieces(List<MemorySegment> segments, long firstInputDigest) {}
+    record Pieces(List<MemorySegment> segments, long firstInputDigest, long recordCount) {}
 
     PositionGate getGate();
 
     /** Returns the raw bytes that one piece may have. */
     long getMaxPieceBytes();
 
-    /** Takes the finished piece {@code info} from the output path, which is then written again. */
+    /**
+     * Takes the finished piece or run {@code info} from the output path, which is then written
+     * again.
+     */
     void storePiece(PartitionInfo info) throws IOException;
 
     Pieces awaitPieces() throws IOException;

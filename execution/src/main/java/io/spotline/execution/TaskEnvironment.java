@@ -20,6 +20,14 @@ public interface TaskEnvironment {
     List<MemorySegment> getInputSegments(int inputIndex);
 
     /**
+     * Returns the index of the task that produced each of {@link #getInputSegments}, or null if no
+     * partition has several segments: one for each of its runs and, within a run, of its stripes.
+     */
+    default int @Nullable [] getSegmentTaskIndexes(int inputIndex) {
+        return null;
+    }
+
+    /**
      * Opens the stored bytes of the split's object from {@code offset} to the object's end. The
      * stream resumes after network errors. An {@link IOException} from this method or the stream
      * must reach the worker as the cause of the {@link TaskFailedException}.

@@ -38,7 +38,7 @@ public final class RandomlyDividedJob implements LoadedJob {
     private final long seed;
     private final AtomicInteger pieceCount = new AtomicInteger();
 
-    private record StoredPiece(MemorySegment blocks, InputDigests digests) {}
+    private record StoredPiece(MemorySegment blocks, InputDigests digests, long recordCount) {}
 
     public RandomlyDividedJob(LoadedJob job, long seed) {
         this.job = job;
@@ -74,7 +74,10 @@ public final class RandomlyDividedJob implements LoadedJob {
                         : Positions.createRange(0, job.countPositions(task, environment));
         TreeSet<Long> cuts = new TreeSet<>(List.of(Positions.END));
         for (int count = random.nextInt(1, 6); count > 0; count--) {
-            cuts.add(random.nextLong(extent.getFirst(), Math.max(1, extent.getEnd())) + 1);
+            long position = random.nextLong(extent.getFirst(), Math.max(1, extent.getEnd())) + 1;
+            cuts.add(
+                    Positions.roundUpEnd(
+                            position, Positions.getStep(task.getLayout()), Positions.END));
         }
         List<PositionRange> ranges =
                 cuts.headSet(Positions.END).stream()
@@ -93,9 +96,9 @@ public final class RandomlyDividedJob implements LoadedJob {
         }
         List<StoredPiece> pieces = new ArrayList<>();
         for (int index = 0; index < ranges.size(); index++) {
-            Attempt attempt =
-                    new Attempt(environment, createFile(environment), ranges.get(index), pieces);
             TaskSpec.Builder spec = task.toBuilder().setRange(ranges.get(index));
+            Attempt attempt =
+                    new Attempt(environment, createFile(environment), spec.build(), pieces);
             for (int input = 0; input < extractFiles.size() / ranges.size(); input++) {
                 attempt.extracts.put(
                         input, readBlocks(extractFiles.get(input * ranges.size() + index)));
@@ -115,8 +118,7 @@ public final class RandomlyDividedJob implements LoadedJob {
                         null);
             }
         }
-        Attempt head =
-                new Attempt(environment, environment.getOutputFile(), Positions.WHOLE_TASK, pieces);
+        Attempt head = new Attempt(environment, environment.getOutputFile(), task, pieces);
         head.gate.lowerEnd(cuts.first());
         return job.runTask(task, head);
     }
@@ -143,12 +145,12 @@ public final class RandomlyDividedJob implements LoadedJob {
         Attempt(
                 TaskEnvironment environment,
                 Path outputFile,
-                PositionRange range,
+                TaskSpec spec,
                 List<StoredPiece> pieces) {
             this.environment = environment;
             this.outputFile = outputFile;
             this.pieces = pieces;
-            gate = new PositionGate(range);
+            gate = new PositionGate(spec);
         }
 
         void requestBoundary() {
@@ -159,7 +161,9 @@ public final class RandomlyDividedJob implements LoadedJob {
 
         @Override
         public void storePiece(PartitionInfo info) throws IOException {
-            pieces.add(new StoredPiece(readBlocks(outputFile), info.getInputDigests()));
+            pieces.add(
+                    new StoredPiece(
+                            readBlocks(outputFile), info.getInputDigests(), info.getRecordCount()));
             pieceCount.addAndGet(info.getRecordCount() > 0 ? 1 : 0);
             requestBoundary();
         }
@@ -178,7 +182,8 @@ public final class RandomlyDividedJob implements LoadedJob {
         public Pieces awaitPieces() {
             return new Pieces(
                     pieces.stream().map(StoredPiece::blocks).toList(),
-                    pieces.getFirst().digests.getBeforeFirst());
+                    pieces.getFirst().digests.getBeforeFirst(),
+                    pieces.stream().mapToLong(StoredPiece::recordCount).sum());
         }
 
         @Override

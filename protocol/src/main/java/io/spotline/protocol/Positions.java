@@ -5,6 +5,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 
 /** Positions within a task; see {@link io.spotline.protocol.message.DivisionKind}. */
@@ -14,7 +15,7 @@ public final class Positions {
 
     public static final PositionRange WHOLE_TASK = createRange(0, END);
 
-    private static final int KEY_POSITION_BITS = 32;
+    static final int KEY_POSITION_BITS = 32;
 
     /** Why a stage runs undivided after the input digests of two ranges have differed. */
     public static final String INPUT_MISMATCH_REASON =
@@ -27,6 +28,34 @@ public final class Positions {
 
     public static PositionRange createRange(long first, long end) {
         return PositionRange.newBuilder().setFirst(first).setEnd(end).build();
+    }
+
+    /** Returns the positions of the file that the head of {@code spec} writes. */
+    public static PositionRange getOutputRange(TaskSpec spec) {
+        return spec.hasRunRange() ? spec.getRunRange() : WHOLE_TASK;
+    }
+
+    /** Returns the positions that {@code spec} leases. */
+    public static PositionRange getLeasedRange(TaskSpec spec) {
+        return spec.hasRange() ? spec.getRange() : getOutputRange(spec);
+    }
+
+    /** Returns whether the attempt of {@code spec} appends the pieces of the later positions. */
+    public static boolean isHead(TaskSpec spec) {
+        return !spec.getPublishesRuns()
+                && getLeasedRange(spec).getFirst() == getOutputRange(spec).getFirst();
+    }
+
+    /** Returns the power of two at whose multiples the ranges of a task meet. */
+    public static long getStep(StageLayout layout) {
+        return Math.max(1, layout.getRunStep());
+    }
+
+    /**
+     * Returns the next multiple of {@code step} from {@code position}, or {@code maxEnd} if less.
+     */
+    public static long roundUpEnd(long position, long step, long maxEnd) {
+        return position >= maxEnd ? maxEnd : Math.min(maxEnd, Math.ceilDiv(position, step) * step);
     }
 
     /** Returns the position of a key: the high bits of its hash, which also give its bucket. */

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
@@ -21,6 +22,12 @@ public final class StageLayouts {
 
     /** The assumed size of a lookup's rows for one request, relative to the request. */
     private static final int RESPONSE_SIZE_FACTOR = 64;
+
+    /** More steps balance the slots better, and give a combiner fewer records between flushes. */
+    private static final int MAX_STEPS_PER_TASK = 64;
+
+    private static final int MIN_STEPS_PER_TASK = 16;
+    private static final long MIN_STEP_INPUT_BYTES = 256 << 10;
 
     private StageLayouts() {}
 
@@ -45,7 +52,25 @@ public final class StageLayouts {
                 .setTaskCount(taskCount)
                 .addAllDividedRanges(dividedRanges)
                 .setBucketCount(chooseBucketCount(stage, inputs, taskCount))
+                .setRunStep(chooseRunStep(stage, inputs, taskCount))
                 .build();
+    }
+
+    private static long chooseRunStep(Stage stage, List<InputShape> inputs, int taskCount) {
+        if (stage.getRunBoundaries() != RunBoundaries.RUN_BOUNDARIES_STEPS) {
+            return stage.getRunBoundaries() == RunBoundaries.RUN_BOUNDARIES_ANY ? 1 : 0;
+        }
+        long rawBytes = 0;
+        for (int index = 0; index < inputs.size(); index++) {
+            if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+                rawBytes += inputs.get(index).rawBytes();
+            }
+        }
+        long stepCount = Math.min(MAX_STEPS_PER_TASK, rawBytes / taskCount / MIN_STEP_INPUT_BYTES);
+        // A task with little input can still be expensive, and a head divides it more finely.
+        return stepCount < MIN_STEPS_PER_TASK
+                ? 0
+                : Long.highestOneBit((1L << Positions.KEY_POSITION_BITS) / (taskCount * stepCount));
     }
 
     private static int chooseBucketCount(Stage stage, List<InputShape> inputs, int taskCount) {

@@ -42,6 +42,7 @@ public final class AttemptDivider {
     private final TaskSpec spec;
     private final AdjustableRange gate;
     private final boolean isKeyed;
+    private final long step;
     private @Nullable RateEstimator rate;
     private long startNanos;
     private boolean isStopped;
@@ -79,6 +80,7 @@ public final class AttemptDivider {
         this.host = host;
         this.spec = spec;
         this.gate = gate;
+        step = Positions.getStep(spec.getLayout());
         isKeyed = stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY;
         positionCount =
                 isKeyed
@@ -165,11 +167,15 @@ public final class AttemptDivider {
                 stallNanos);
     }
 
+    private long countLaterSteps(Remainder remainder) {
+        return Math.max(0, Math.ceilDiv(remainder.end, step) - remainder.first / step - 1);
+    }
+
     private AttemptProgress describeProgress(Remainder remainder) {
         return AttemptProgress.newBuilder()
                 .setAttemptId(spec.getAttemptId())
                 .setRemainingMicros(NANOSECONDS.toMicros((long) remainder.nanos))
-                .setDivisibleCount(Math.max(0, remainder.end - remainder.first - 1))
+                .setDivisibleCount(countLaterSteps(remainder))
                 .setPositionCount(isKeyed ? 0 : positionCount)
                 .setRestartMicros(restartMicros)
                 .setStalledMicros(NANOSECONDS.toMicros(remainder.stallNanos))
@@ -184,7 +190,7 @@ public final class AttemptDivider {
             return;
         }
         List<ReleasedRange> ranges = new ArrayList<>();
-        if (remainder != null && remainder.end - remainder.first > 1) {
+        if (remainder != null && countLaterSteps(remainder) > 0) {
             ranges = releaseRanges(remainder, request);
         }
         if (isKeyed && !ranges.isEmpty()) {
@@ -219,13 +225,15 @@ public final class AttemptDivider {
         boolean isStalled =
                 (double) remainder.stallNanos > request.getKeptFraction() * remainder.nanos;
         long requestedEnd = remainder.getPositionAt(isStalled ? 0 : request.getKeptFraction());
-        PositionRange released = gate.lowerEnd(Math.min(requestedEnd, remainder.end - 1));
+        PositionRange released =
+                gate.lowerEnd(Math.min(requestedEnd + step / 2, remainder.end - 1) & -step);
         List<ReleasedRange> ranges = new ArrayList<>();
         if (released.getFirst() == released.getEnd()) {
             return ranges;
         }
         long width = Math.max(1, remainder.end - released.getFirst());
-        int partCount = Math.clamp(width, 1, Math.max(1, request.getPartCount()));
+        long stepCount = Math.ceilDiv(width, step);
+        int partCount = Math.clamp(stepCount, 1, Math.max(1, request.getPartCount()));
         double partNanos =
                 remainder.nanos
                         * (double) width
@@ -234,13 +242,15 @@ public final class AttemptDivider {
         for (int index = 0; index < partCount; index++) {
             long end =
                     index + 1 < partCount
-                            ? released.getFirst() + width * (index + 1) / partCount
+                            ? released.getFirst() + stepCount * (index + 1) / partCount * step
                             : released.getEnd();
             ranges.add(
                     ReleasedRange.newBuilder()
                             .setRange(
                                     Positions.createRange(
-                                            released.getFirst() + width * index / partCount, end))
+                                            released.getFirst()
+                                                    + stepCount * index / partCount * step,
+                                            end))
                             .setEstimatedMicros(NANOSECONDS.toMicros((long) partNanos))
                             .build());
         }

@@ -3,10 +3,15 @@ package io.spotline.execution.operator;
 import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.shuffle.BucketBuffer;
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.task.SegmentReader;
+import io.spotline.protocol.Positions;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
 import java.io.IOException;
+import java.util.List;
 
 /** The output of a SHUFFLED stage. Subclasses choose each record's encoding and bucket. */
-abstract class BucketOutput<T> extends Operator<T> {
+public abstract class BucketOutput<T> extends Operator<T> {
     final OperatorContext context;
     final BucketBuffer buckets;
 
@@ -24,11 +29,25 @@ abstract class BucketOutput<T> extends Operator<T> {
         buckets.releaseMemory();
     }
 
+    /** Passes the records that the operator retains to their buckets, and resets its state. */
+    public void endStep() {}
+
     @Override
-    public void finishInput() {
-        try {
-            PartitionWriter writer = context.task().openPartitionWriter();
-            context.task().setResult(buckets.writeBuckets(writer));
+    public final void finishInput() {
+        context.task().setResult(writeFile(Positions.WHOLE_TASK, List.of(), 0));
+    }
+
+    /**
+     * Writes the records since the previous call, followed by {@code pieces}, to the output path.
+     */
+    public final PartitionInfo writeFile(
+            PositionRange range, List<SegmentReader> pieces, long pieceRecordCount) {
+        endStep();
+        try (PartitionWriter writer = context.task().createPartitionWriter()) {
+            if (!range.equals(Positions.WHOLE_TASK)) {
+                writer.digestRange(range);
+            }
+            return buckets.writeBuckets(writer, pieces, pieceRecordCount);
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }

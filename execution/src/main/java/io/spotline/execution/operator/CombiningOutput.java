@@ -92,13 +92,17 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     }
 
     @Override
-    public void finishInput() {
+    public void endStep() {
         try {
             flushTable();
         } catch (Throwable cause) {
             throw context.task().recordOperatorFailure(aggregationName, null, cause);
         }
-        super.finishInput();
+        recordsUntilSizeSample = 0;
+        sampledIndex = 0;
+        checksUntilAccumulatorSample = 0;
+        remainingBypassCount = 0;
+        nextBypassCount = MIN_BYPASS_RECORD_COUNT;
     }
 
     private void combinePartial(P partial) {

@@ -14,6 +14,7 @@ import io.spotline.execution.source.TsvFormat;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.util.List;
@@ -105,7 +106,45 @@ public final class StageReaders {
             Codec<T> codec,
             @Nullable EntryLayout layout,
             Operator<T> output) {
-        readSegments(task.openInput(inputIndex), codec, layout, output);
+        List<SegmentReader> segments = task.openInput(inputIndex);
+        int[] taskIndexes = task.getEnvironment().getSegmentTaskIndexes(inputIndex);
+        if (taskIndexes == null) {
+            readSegments(segments, codec, layout, output);
+            return;
+        }
+        for (int first = 0, end = 0; first < segments.size(); first = end) {
+            while (end < segments.size() && taskIndexes[end] == taskIndexes[first]) {
+                end++;
+            }
+            readByBucket(
+                    segments.subList(first, end),
+                    task.getTask().getInputs(inputIndex),
+                    codec,
+                    layout,
+                    output);
+        }
+    }
+
+    /**
+     * Reads the segments of one partition in the order in which a single file has their records.
+     */
+    private static <T> void readByBucket(
+            List<SegmentReader> segments,
+            InputRange range,
+            Codec<T> codec,
+            @Nullable EntryLayout layout,
+            Operator<T> output) {
+        byte[] block = new byte[0];
+        for (int bucket = range.getFirstBucket(); bucket < range.getEndBucket(); bucket++) {
+            for (SegmentReader segment : segments) {
+                while (segment.hasBlockOf(bucket)) {
+                    int length = segment.getRawLength();
+                    block = segment.readBlock(block);
+                    decodeBlock(block, length, codec, layout, output);
+                }
+            }
+        }
+        segments.forEach(SegmentReader::checkFullyRead);
     }
 
     public static <T> void readSegments(

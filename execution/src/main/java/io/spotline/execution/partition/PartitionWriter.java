@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,6 +58,11 @@ public final class PartitionWriter implements Closeable {
         blockWriter.appendRecords(bucketIndex, source, offset, length);
         digest.putBytes(source, offset, length);
         rawBytesByBucket[bucketIndex] += length;
+    }
+
+    /** Makes the digest depend on the positions of a run. Call before the first record. */
+    public void digestRange(PositionRange range) {
+        digest.putLong(range.getFirst()).putLong(range.getEnd());
     }
 
     /** Writes the index and the footer. The caller still closes this writer. */

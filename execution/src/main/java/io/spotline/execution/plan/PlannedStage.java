@@ -4,6 +4,8 @@ import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.division.OrdinalGate;
 import io.spotline.execution.division.PieceCodec;
 import io.spotline.execution.division.PieceOutput;
+import io.spotline.execution.division.RunWriter;
+import io.spotline.execution.operator.BucketOutput;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.OperatorFactory;
@@ -14,8 +16,6 @@ import io.spotline.execution.plan.DivisionPlan.Gate;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.Positions;
-import io.spotline.protocol.message.Failure;
-import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,13 +48,21 @@ record PlannedStage(
      */
     void runTask(TaskContext task, UnaryOperator<Operator<Object>> interceptOutput) {
         RangeEnvironment range = task.getEnvironment().getRangeEnvironment();
-        Chain chain = new Chain(task, interceptOutput, range == null ? null : range.getGate());
+        long runStep = task.getTask().getLayout().getRunStep();
+        // A combiner's steps apply to an attempt that cannot be divided too.
+        PositionGate gate =
+                range != null
+                        ? range.getGate()
+                        : runStep > 1 ? new PositionGate(task.getTask()) : null;
+        Chain chain = new Chain(task, interceptOutput, gate);
         chain.runSteps(
                 () -> {
                     if (range == null || division == null) {
                         chain.addOutput();
                         chain.addOperators(0, operators.size());
                         chain.readRecords();
+                    } else if (runStep > 0) {
+                        writeRuns(chain, range);
                     } else {
                         runRange(chain, range, division);
                     }
@@ -62,11 +70,22 @@ record PlannedStage(
                 });
     }
 
+    private void writeRuns(Chain chain, RangeEnvironment range) {
+        chain.addOutput();
+        RunWriter runs =
+                new RunWriter(chain.task, (BucketOutput<?>) chain.links.getLast().operator, range);
+        chain.addOperators(0, operators.size());
+        chain.readRecords();
+        chain.finishOperators(1);
+        chain.currentName = chain.links.pop().name;
+        runs.finishRange();
+    }
+
     @SuppressWarnings("unchecked")
     private void runRange(Chain chain, RangeEnvironment range, DivisionPlan plan) {
         TaskContext task = chain.task;
         Class<Object> cutType = (Class<Object>) plan.cutType();
-        boolean isHead = task.getTask().getRange().getFirst() == 0;
+        boolean isHead = Positions.isHead(task.getTask());
         if (isHead) {
             chain.addOutput();
             chain.addOperators(plan.cutIndex(), operators.size());
@@ -77,18 +96,12 @@ record PlannedStage(
         chain.addOperators(0, plan.cutIndex());
         chain.readRecords();
         chain.finishOperators(laterCount);
-        long endPosition = range.getGate().closeRange();
-        if (endPosition < 0) {
-            throw task.recordFailure(
-                    FailureKind.FAILURE_KIND_PREEMPTED,
-                    Failure.newBuilder().setMessage("A split overtook the item that was running"),
-                    null);
-        }
+        long endPosition = task.closeRange(range.getGate());
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();
             chain.links.getLast().operator.releaseMemory();
             StageReaders.readSegments(
-                    task.openPieces(range),
+                    task.openPieces(task.awaitPieces(range)),
                     new PieceCodec<>(cutType),
                     null,
                     chain.links.getFirst().operator);
@@ -159,6 +172,9 @@ record PlannedStage(
                     output.name(),
                     (Operator<Object>)
                             output.code().createOperator(output.createContext(task, null)));
+            if (gate != null && links.getFirst().operator instanceof BucketOutput<?> buckets) {
+                gate.setStepListener(buckets::endStep);
+            }
         }
 
         @SuppressWarnings("unchecked")

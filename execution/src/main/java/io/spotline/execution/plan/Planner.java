@@ -199,7 +199,12 @@ final class Planner {
             output = aggregate.aggregation().createCombiner(consumer.name);
             plan.isCombined = true;
         }
-        plan.stageIndex = addShuffleStage(continueStage(node.parents.getFirst()), node, output);
+        StageBuilder stage = continueStage(node.parents.getFirst());
+        // A join divides its frequent keys by the heavy buckets of whole partitions.
+        if (plan.consumers.stream().noneMatch(other -> other.operation instanceof Operation.Join)) {
+            stage.allowRuns(plan.isCombined);
+        }
+        plan.stageIndex = addShuffleStage(stage, node, output);
     }
 
     private StageBuilder planJoin(Node node, Operation.Join join) {

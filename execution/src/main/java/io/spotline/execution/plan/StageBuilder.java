@@ -6,6 +6,7 @@ import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayDeque;
@@ -99,6 +100,23 @@ final class StageBuilder {
         return lastUserName != null ? lastUserName : lastName;
     }
 
+    /** Lets the stage's tasks end in runs, if no operator with state precedes the output. */
+    void allowRuns(boolean isCombined) {
+        DivisionPlan division = planDivision();
+        if (division == null || division.cutIndex() < operators.size()) {
+            return;
+        }
+        if (!isCombined) {
+            stage.setRunBoundaries(RunBoundaries.RUN_BOUNDARIES_ANY);
+        } else if (division.gate() == DivisionPlan.Gate.KEYS) {
+            stage.setRunBoundaries(RunBoundaries.RUN_BOUNDARIES_STEPS);
+        }
+    }
+
+    private @Nullable DivisionPlan planDivision() {
+        return DivisionPlan.planDivision(reader.code(), readerType, keyLayouts, operatorNodes);
+    }
+
     PlannedStage buildStage(
             String name,
             OutputKind kind,
@@ -108,8 +126,7 @@ final class StageBuilder {
         if (!outputNode.name.equals(lastName)) {
             stage.addOperatorNames(outputNode.name);
         }
-        DivisionPlan division =
-                DivisionPlan.planDivision(reader.code(), readerType, keyLayouts, operatorNodes);
+        DivisionPlan division = planDivision();
         if (division != null) {
             stage.setDivision(division.getKind());
         }

@@ -122,19 +122,19 @@ public final class BucketBuffer {
         page.position += length;
     }
 
-    /** Writes the spilled runs and the remaining pages of each bucket, and finishes the file. */
-    public PartitionInfo writeBuckets(PartitionWriter writer) throws IOException {
+    /**
+     * Finishes a file with the records so far, and empties this buffer.
+     *
+     * @param pieces blocks that follow those records in each bucket
+     */
+    public PartitionInfo writeBuckets(
+            PartitionWriter writer, List<SegmentReader> pieces, long pieceRecordCount)
+            throws IOException {
         scatterStagedRecords();
         List<SegmentReader> runs = spillFile == null ? List.of() : spillFile.openRuns();
         byte[] block = new byte[0];
         for (int bucketIndex = 0; bucketIndex < firstPages.length; bucketIndex++) {
-            for (SegmentReader run : runs) {
-                while (run.hasBlockOf(bucketIndex)) {
-                    int length = run.getRawLength();
-                    block = run.readBlock(block);
-                    writer.appendRecords(bucketIndex, block, 0, length);
-                }
-            }
+            block = copyBucket(runs, bucketIndex, writer, block);
             for (Page page = firstPages[bucketIndex]; page != null; page = page.next) {
                 writer.appendRecords(
                         bucketIndex,
@@ -142,9 +142,32 @@ public final class BucketBuffer {
                         page.startOffset,
                         page.position - page.startOffset);
             }
+            block = copyBucket(pieces, bucketIndex, writer, block);
         }
         runs.forEach(SegmentReader::checkFullyRead);
-        return writer.finishFile(recordCount);
+        pieces.forEach(SegmentReader::checkFullyRead);
+        PartitionInfo info = writer.finishFile(recordCount + pieceRecordCount);
+        if (spillFile != null) {
+            spillFile.close();
+            spillFile = null;
+        }
+        recordCount = 0;
+        clearPages();
+        return info;
+    }
+
+    /** Returns {@code block}, or the larger buffer that has replaced it. */
+    private static byte[] copyBucket(
+            List<SegmentReader> segments, int bucketIndex, PartitionWriter writer, byte[] block)
+            throws IOException {
+        for (SegmentReader segment : segments) {
+            while (segment.hasBlockOf(bucketIndex)) {
+                int length = segment.getRawLength();
+                block = segment.readBlock(block);
+                writer.appendRecords(bucketIndex, block, 0, length);
+            }
+        }
+        return block;
     }
 
     /** Spills the pages, unless they take only a small part of the budget. */
@@ -209,6 +232,10 @@ public final class BucketBuffer {
             }
         }
         spillFile.endRun();
+        clearPages();
+    }
+
+    private void clearPages() {
         Arrays.fill(firstPages, null);
         Arrays.fill(lastPages, NO_PAGE);
         chunkIndex = 0;

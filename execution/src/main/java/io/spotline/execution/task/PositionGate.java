@@ -2,6 +2,7 @@ package io.spotline.execution.task;
 
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.TaskSpec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.LongConsumer;
@@ -25,6 +26,7 @@ public final class PositionGate implements AdjustableRange {
     }
 
     private final long firstPosition;
+    private final long step;
 
     /** Positions from this one take the lock. It is below {@link #endPosition} to signal. */
     private volatile long limit = Long.MIN_VALUE;
@@ -36,6 +38,7 @@ public final class PositionGate implements AdjustableRange {
     private long admittedPosition = -1;
     private boolean isPassed;
     private LongConsumer boundaryListener = _ -> {};
+    private Runnable stepListener = () -> {};
     private final InputDigester inputDigester = new InputDigester();
 
     // Guarded by this.
@@ -44,7 +47,17 @@ public final class PositionGate implements AdjustableRange {
     private boolean isBoundaryRequested;
     private Progress start = new Progress(0, -1);
 
+    public PositionGate(TaskSpec spec) {
+        this(Positions.getLeasedRange(spec), Positions.getStep(spec.getLayout()));
+    }
+
     public PositionGate(PositionRange range) {
+        this(range, 1);
+    }
+
+    /** Boundaries and lowered ends are multiples of {@code step}, a power of two. */
+    private PositionGate(PositionRange range, long step) {
+        this.step = step;
         firstPosition = range.getFirst();
         endPosition = range.getEnd();
     }
@@ -65,6 +78,9 @@ public final class PositionGate implements AdjustableRange {
     }
 
     private boolean admitUnderLock(long nextPosition) {
+        long stepStart = nextPosition & -step;
+        boolean startsStep = admittedPosition >= 0 && stepStart > admittedPosition;
+        boolean isBoundary;
         synchronized (this) {
             if (nextPosition >= endPosition) {
                 isPassed = true;
@@ -74,16 +90,19 @@ public final class PositionGate implements AdjustableRange {
             if (admittedPosition < 0) {
                 start = new Progress(System.nanoTime(), nextPosition);
             }
-            if (isBoundaryRequested && nextPosition == admittedPosition) {
-                return true;
-            }
-            limit = endPosition;
-            if (!isBoundaryRequested || admittedPosition < 0) {
-                return true;
-            }
-            isBoundaryRequested = false;
+            isBoundary = isBoundaryRequested && startsStep;
+            isBoundaryRequested &= !isBoundary;
+            limit =
+                    step > 1 || isBoundaryRequested
+                            ? Math.min(endPosition, stepStart + step)
+                            : endPosition;
         }
-        boundaryListener.accept(nextPosition);
+        if (startsStep && step > 1) {
+            stepListener.run();
+        }
+        if (isBoundary) {
+            boundaryListener.accept(stepStart);
+        }
         return true;
     }
 
@@ -134,7 +153,7 @@ public final class PositionGate implements AdjustableRange {
             limit = Long.MIN_VALUE;
             VarHandle.fullFence();
             long minEnd = Math.max(firstPosition, (long) POSITION.getOpaque(this)) + 1;
-            endPosition = Math.min(previousEnd, Math.max(requestedEnd, minEnd));
+            endPosition = Positions.roundUpEnd(Math.max(requestedEnd, minEnd), step, previousEnd);
         }
         return Positions.createRange(endPosition, previousEnd);
     }
@@ -153,5 +172,10 @@ public final class PositionGate implements AdjustableRange {
     public synchronized Progress getProgress() {
         return new Progress(
                 System.nanoTime(), isClosed ? endPosition : (long) POSITION.getOpaque(this));
+    }
+
+    /** If the step exceeds 1, {@code listener} runs before the first item of each later step. */
+    public void setStepListener(Runnable listener) {
+        stepListener = listener;
     }
 }

@@ -91,11 +91,15 @@ public final class TaskContext {
 
     /** Opens the output file, which is closed when the task ends. */
     public PartitionWriter openPartitionWriter() throws IOException {
-        return registerResource(
-                new PartitionWriter(
-                        environment.getOutputFile(),
-                        task.getLayout().getBucketCount(),
-                        environment.getCompression()));
+        return registerResource(createPartitionWriter());
+    }
+
+    /** Opens the output file, which the caller closes. */
+    public PartitionWriter createPartitionWriter() throws IOException {
+        return new PartitionWriter(
+                environment.getOutputFile(),
+                task.getLayout().getBucketCount(),
+                environment.getCompression());
     }
 
     public void setResult(PartitionInfo file) {
@@ -122,15 +126,31 @@ public final class TaskContext {
         return readers;
     }
 
-    /** Waits for the pieces that follow the attempt's range, and returns one reader for each. */
-    public List<SegmentReader> openPieces(RangeEnvironment range) {
+    public List<SegmentReader> openPieces(RangeEnvironment.Pieces pieces) {
+        return pieces.segments().stream().map(piece -> new SegmentReader(this, piece)).toList();
+    }
+
+    /** Fixes the end of the attempt's range after its last item, and returns it. */
+    public long closeRange(PositionGate gate) {
+        long endPosition = gate.closeRange();
+        if (endPosition < 0) {
+            throw recordFailure(
+                    FailureKind.FAILURE_KIND_PREEMPTED,
+                    Failure.newBuilder().setMessage("A split overtook the item that was running"),
+                    null);
+        }
+        return endPosition;
+    }
+
+    /** Waits for the pieces that follow the attempt's range. */
+    public RangeEnvironment.Pieces awaitPieces(RangeEnvironment range) {
         try {
             RangeEnvironment.Pieces pieces = range.awaitPieces();
             if (pieces.firstInputDigest()
                     != range.getGate().getInputDigester().finishRange().getBeforeEnd()) {
                 throw recordIndivisibility(Positions.INPUT_MISMATCH_REASON);
             }
-            return pieces.segments().stream().map(piece -> new SegmentReader(this, piece)).toList();
+            return pieces;
         } catch (IOException exception) {
             checkCancellation();
             throw recordIoFailure(exception);

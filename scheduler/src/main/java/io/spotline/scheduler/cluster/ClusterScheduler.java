@@ -326,7 +326,7 @@ public final class ClusterScheduler implements Scheduler {
                 lifecycle.startDrain(worker, event.getNotice());
                 planner.requestEvaluation();
             }
-            case PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
+            case SHARDS_STORED, PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
             case STORE_REACHABLE -> health.recordStoreAccess(worker, event.getStoreReachable());
         }
     }

@@ -230,7 +230,7 @@ public final class WorkerEvents {
             }
             case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
             case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);
-            case UNRECOGNIZED -> {}
+            case TRANSFER_KIND_DECODE, UNRECOGNIZED -> {}
         }
         if (isSuccess && result.getPartition().getKey().getPieceId() != 0) {
             divisions.acceptPiece(partition.task, result.getPartition(), worker);

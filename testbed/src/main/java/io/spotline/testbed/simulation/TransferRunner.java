@@ -50,7 +50,7 @@ final class TransferRunner {
             case TRANSFER_KIND_COPY -> startCopy(transfer);
             case TRANSFER_KIND_UPLOAD -> startUpload(transfer);
             case TRANSFER_KIND_RESTORE -> startRestore(transfer);
-            case UNRECOGNIZED ->
+            case TRANSFER_KIND_DECODE, UNRECOGNIZED ->
                     throw new InvariantViolationException(
                             "unknown kind in transfer %s".formatted(order));
         }

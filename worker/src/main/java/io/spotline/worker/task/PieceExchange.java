@@ -42,6 +42,7 @@ final class PieceExchange implements RangeEnvironment {
     private @Nullable InputFetch fetch;
     private long pieceMicros;
     private long firstInputDigest;
+    private long pieceRecordCount;
 
     /** Where the pieces of {@link #fetch} start; -1 until it has ended. */
     private long fetchedPosition = -1;
@@ -177,6 +178,7 @@ final class PieceExchange implements RangeEnvironment {
         fetchedPosition = -1;
         pieceMicros = message.getComputeMicros();
         firstInputDigest = message.getFirstInputDigest();
+        pieceRecordCount = message.getRecordCount();
         newFetch.addCompletionListener(
                 () -> {
                     if (newFetch.equals(fetch)) {
@@ -193,7 +195,7 @@ final class PieceExchange implements RangeEnvironment {
         }
         IOException failure = fetch.getFailure();
         if (failure == null) {
-            pieces.complete(new Pieces(fetch.getSegments(), firstInputDigest));
+            pieces.complete(new Pieces(fetch.getSegments(), firstInputDigest, pieceRecordCount));
         } else {
             pieces.completeExceptionally(failure);
         }
