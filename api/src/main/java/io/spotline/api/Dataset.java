@@ -69,6 +69,9 @@ public interface Dataset<T> {
     /** Keeps each record with probability {@code fraction}; equal seeds keep the same records. */
     Dataset<T> sample(double fraction, long seed);
 
+    /** Keeps the first {@code count} records. The operators before it still process all records. */
+    Dataset<T> limit(long count);
+
     <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey);
 
     /** Equivalent to {@code keyBy(Long.class, getKey)}, without boxing. */

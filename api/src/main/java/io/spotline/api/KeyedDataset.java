@@ -15,9 +15,10 @@ import java.util.function.Function;
 public interface KeyedDataset<K, T> {
     /**
      * Marks this dataset as a lookup table. As the {@code other} side of {@link #join}, {@link
-     * #leftJoin} or {@link #antiJoin}, it leaves the left records in their partitions and in order.
-     * Every worker loads it, unless it exceeds the {@linkplain Pipeline#setBroadcastLimit broadcast
-     * limit}; then each task receives only the rows of its own keys.
+     * #leftJoin}, {@link #semiJoin} or {@link #antiJoin}, it leaves the left records in their
+     * partitions and in order. Every worker loads it, unless it exceeds the {@linkplain
+     * Pipeline#setBroadcastLimit broadcast limit}; then each task receives only the rows of its own
+     * keys.
      */
     KeyedDataset<K, T> broadcast();
 
@@ -37,6 +38,9 @@ public interface KeyedDataset<K, T> {
     /** Like {@link #join}; a record without a match is passed once, with null. */
     <U, R> Dataset<R> leftJoin(
             KeyedDataset<K, U> other, Class<R> resultType, LeftJoinFunction<T, U, R> function);
+
+    /** Keeps, once each, the records whose key occurs in {@code other}. */
+    <U> Dataset<T> semiJoin(KeyedDataset<K, U> other);
 
     /** Keeps the records whose key does not occur in {@code other}. */
     <U> Dataset<T> antiJoin(KeyedDataset<K, U> other);

@@ -39,6 +39,7 @@ public final class Codecs {
             case DataType.Primitive(Class<?> type) -> createPrimitiveCodec(type);
             case DataType.PrimitiveArray(Class<?> type) -> ArrayCodecs.createCodec(type);
             case DataType.Text _ -> composeCodec(ByteWriter::writeString, ByteReader::readString);
+            case DataType.Value(Class<?> type) -> ValueCodecs.getEncodings(type).codec();
             case DataType.Enumeration(Class<?> type, _) -> createEnumCodec(type);
             case DataType.Sequence(DataType element) -> new ListCodec<>(createCodec(element));
             case DataType.Composite(Class<?> type, _) -> getCodec(type);

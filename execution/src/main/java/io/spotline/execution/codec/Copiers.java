@@ -32,7 +32,8 @@ public final class Copiers {
 
     private static boolean isMutable(DataType dataType) {
         return switch (dataType) {
-            case DataType.Primitive _, DataType.Text _, DataType.Enumeration _ -> false;
+            case DataType.Primitive _, DataType.Text _, DataType.Value _, DataType.Enumeration _ ->
+                    false;
             case DataType.PrimitiveArray _, DataType.Sequence _ -> true;
             case DataType.Composite record ->
                     record.components().stream().anyMatch(component -> isMutable(component.type()));

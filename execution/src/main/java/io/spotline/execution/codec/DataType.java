@@ -22,6 +22,9 @@ public sealed interface DataType {
 
     record Text() implements DataType {}
 
+    /** An immutable class of the JDK that {@link ValueCodecs} supports. */
+    record Value(Class<?> type) implements DataType {}
+
     record Enumeration(Class<?> type, List<String> constantNames) implements DataType {}
 
     record Sequence(DataType elementType) implements DataType {}
@@ -46,6 +49,7 @@ public sealed interface DataType {
             case Primitive primitive -> primitive.type().getName();
             case PrimitiveArray array -> array.elementType().getName() + "[]";
             case Text _ -> "String";
+            case Value value -> value.type().getName();
             case Enumeration values -> values.type().getName() + values.constantNames();
             case Sequence list -> "List<" + list.elementType().describeType() + ">";
             case Composite record ->
@@ -74,6 +78,8 @@ public sealed interface DataType {
                 return new PrimitiveArray(rawType.getComponentType());
             } else if (rawType == String.class) {
                 return new Text();
+            } else if (ValueCodecs.supportsType(rawType)) {
+                return new Value(rawType);
             } else if (rawType.isEnum()) {
                 return new Enumeration(
                         rawType,
@@ -85,7 +91,7 @@ public sealed interface DataType {
             }
         }
         throw new IllegalArgumentException(
-                ("%s has the unsupported type %s; use a primitive or its wrapper, String, an enum,"
+                ("%s has the unsupported type %s; use a primitive or its wrapper, String, BigDecimal, LocalDate, Instant, an enum,"
                                 + " an array of primitives, a non-generic record or, as a record"
                                 + " component, a List of those")
                         .formatted(path, type.getTypeName()));

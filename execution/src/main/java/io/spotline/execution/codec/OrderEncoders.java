@@ -30,6 +30,7 @@ public final class OrderEncoders {
             case DataType.Primitive(Class<?> type) -> createPrimitiveEncoder(type);
             case DataType.PrimitiveArray(Class<?> type) -> createArrayEncoder(type);
             case DataType.Text _ -> (writer, value) -> writer.writeOrderedString((String) value);
+            case DataType.Value(Class<?> type) -> ValueCodecs.getEncodings(type).orderEncoder();
             case DataType.Enumeration _ ->
                     (writer, value) -> writer.writeOrderedChar((char) ((Enum<?>) value).ordinal());
             case DataType.Sequence(DataType element) -> createListEncoder(createEncoder(element));

@@ -105,6 +105,7 @@ public final class BroadcastOperators {
             JoinDefinition<T, U, R> join) {
         BiFunction<? super T, ? super U, ? extends R> joinPair = join.joinPair();
         Function<? super T, ? extends R> mapUnmatched = join.mapUnmatched();
+        int maxMatchCount = join.usesFirstMatchOnly() ? 1 : Integer.MAX_VALUE;
         return (context, output) -> {
             BroadcastTable<U> table = BroadcastTable.getTable(context, tableKey, _ -> {});
             KeyEncoder<K, T> keyEncoder = new KeyEncoder<>(leftKey);
@@ -113,7 +114,7 @@ public final class BroadcastOperators {
                 public void emit(T record) {
                     try {
                         List<U> matches = table.findValues(keyEncoder.encodeKeyOf(record));
-                        int matchCount = matches.size();
+                        int matchCount = Math.min(matches.size(), maxMatchCount);
                         if (matchCount == 0 && mapUnmatched != null) {
                             output.emit(requireRecord(mapUnmatched.apply(record)));
                         }

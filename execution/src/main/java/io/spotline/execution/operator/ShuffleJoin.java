@@ -38,7 +38,7 @@ final class ShuffleJoin<K, T, U, R> {
                     emitUnmatched(mapUnmatched);
                 }
             } else if (keys.isInLeft() && joinPair != null) {
-                if (right.getGroup().hasSingleEntry()) {
+                if (join.usesFirstMatchOnly() || right.getGroup().hasSingleEntry()) {
                     joinWithSingleValue(joinPair);
                 } else {
                     joinWithValues(joinPair);

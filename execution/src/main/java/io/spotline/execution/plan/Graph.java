@@ -8,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.Dataset;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.codec.DataType;
+import io.spotline.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,10 +19,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The nodes of a job in the order of their definition, which is a topological order. */
 final class Graph {
     private static final int MAX_NODE_COUNT = 1_000_000;
+    private static final int MAX_GLOB_NAME_LENGTH = 48;
     private static final long DEFAULT_BROADCAST_LIMIT_BYTES = 256 << 20;
     private static final Pattern OUTPUT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Set<Class<?>> API_IMPLEMENTATIONS =
@@ -135,6 +138,36 @@ final class Graph {
             }
         }
         return operators.reversed();
+    }
+
+    /** Returns the stages for reports. Those that read files are named after their glob too. */
+    List<Stage> nameSourceStages(List<PlannedStage> stages) {
+        Set<String> userNames =
+                nodes.stream()
+                        .filter(node -> node.isNamedByUser)
+                        .map(node -> node.name)
+                        .collect(Collectors.toSet());
+        return stages.stream()
+                .map(PlannedStage::stage)
+                .map(
+                        stage ->
+                                stage.getSource().getGlob().isEmpty()
+                                                || !stage.getOutputName().isEmpty()
+                                                || userNames.contains(stage.getName())
+                                        ? stage
+                                        : prependGlob(stage))
+                .toList();
+    }
+
+    private static Stage prependGlob(Stage stage) {
+        String glob = stage.getSource().getGlob().replaceAll("\\p{Cc}", "?");
+        if (glob.codePointCount(0, glob.length()) > MAX_GLOB_NAME_LENGTH) {
+            glob =
+                    "..."
+                            + glob.substring(
+                                    glob.offsetByCodePoints(glob.length(), -MAX_GLOB_NAME_LENGTH));
+        }
+        return stage.toBuilder().setName(glob + ": " + stage.getName()).build();
     }
 
     String computeFingerprint() {

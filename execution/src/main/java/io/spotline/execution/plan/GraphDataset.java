@@ -12,6 +12,7 @@ import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.Aggregation;
 import io.spotline.execution.operator.BroadcastOperators;
 import io.spotline.execution.operator.KeyDefinition;
+import io.spotline.execution.operator.Limits;
 import io.spotline.execution.operator.NarrowOperators;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
@@ -194,6 +195,24 @@ final class GraphDataset<T> implements Dataset<T> {
                 NarrowOperators.<T>createSample(fraction, seed),
                 fraction,
                 seed);
+    }
+
+    @Override
+    public Dataset<T> limit(long count) {
+        if (count < 0) {
+            throw new IllegalArgumentException("count=" + count + " is negative");
+        }
+        Node candidates =
+                addNarrow(
+                                "limit (per partition)",
+                                Operation.State.PER_PARTITION,
+                                type,
+                                Limits.<T>createPartitionLimit(count),
+                                count)
+                        .node;
+        Operation limit =
+                new Operation.Index(summaryId -> Limits.createDatasetLimit(summaryId, count));
+        return graph.addDataset("limit", limit, type, List.of(candidates), count);
     }
 
     @Override

@@ -84,6 +84,13 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
     }
 
     @Override
+    public <U> Dataset<T> semiJoin(KeyedDataset<K, U> other) {
+        JoinDefinition<T, U, T> join =
+                new JoinDefinition<>((record, _) -> record, null, /* usesFirstMatchOnly= */ true);
+        return addJoin("semiJoin", other, dataset.type, join);
+    }
+
+    @Override
     public <U> Dataset<T> antiJoin(KeyedDataset<K, U> other) {
         return addJoin(
                 "antiJoin",

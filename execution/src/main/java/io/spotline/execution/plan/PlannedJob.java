@@ -73,7 +73,7 @@ public final class PlannedJob implements LoadedJob {
                     Planner.planStages(graph.closeGraph(), findBroadcastLimit(graph, context));
             StageGraph.Builder stageGraph =
                     StageGraph.newBuilder()
-                            .addAllStages(stages.stream().map(PlannedStage::stage).toList())
+                            .addAllStages(graph.nameSourceStages(stages))
                             .setFingerprint(graph.computeFingerprint())
                             .setPlanVersion(Releases.PROTOCOL_VERSION)
                             .setFormatVersion(graph.formatVersion.number)

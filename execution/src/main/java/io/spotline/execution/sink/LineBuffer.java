@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spotline.api.ByteArrays;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** A growing buffer of UTF-8 lines. Each field method appends a value and a tab. */
 final class LineBuffer {
     private static final int MAX_INTEGER_FIELD_BYTES = 21;
+    private static final int MAX_PLAIN_SCALE = 100;
     private static final int MAX_QUOTED_BYTES = 80;
 
     private byte[] bytes = new byte[1 << 12];
@@ -82,6 +84,12 @@ final class LineBuffer {
         }
         length += digitCount;
         bytes[length++] = '\t';
+    }
+
+    /** Uses an exponent only where plain digits would lose the scale, or be very long. */
+    void appendDecimalField(BigDecimal value) {
+        boolean isPlain = value.scale() >= 0 && value.scale() <= MAX_PLAIN_SCALE;
+        appendTextField(isPlain ? value.toPlainString() : value.toString());
     }
 
     void appendEnumField(Enum<?> value) {

@@ -9,6 +9,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Objects;
 
 /** Formats a record's components as columns, through one method handle that the JIT inlines. */
@@ -84,14 +87,19 @@ final class TsvLineFormat<T> extends LineFormat<T> {
             appender = findAppender("appendBytesField", byte[].class);
         } else if (type.isEnum()) {
             appender = findAppender("appendEnumField", Enum.class);
-        } else if (valueType.isPrimitive() || type == String.class) {
+        } else if (type == BigDecimal.class) {
+            appender = findAppender("appendDecimalField", BigDecimal.class);
+        } else if (valueType.isPrimitive()
+                || type == String.class
+                || type == LocalDate.class
+                || type == Instant.class) {
             appender = findAppender("appendTextField", Object.class);
         } else {
             throw new IllegalArgumentException(
                     description
                             + " has type "
                             + type.getSimpleName()
-                            + "; a TSV column must be a primitive, a wrapper, String, byte[] or an"
+                            + "; a TSV column must be a primitive, a wrapper, String, byte[], BigDecimal, LocalDate, Instant or an"
                             + " enum. Use writeText for other types");
         }
         appender = appender.asType(methodType(void.class, LineBuffer.class, type));

@@ -1,6 +1,11 @@
 package io.spotline.execution.source;
 
 import io.spotline.api.Fields;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.util.Arrays;
 
 /**
@@ -60,6 +65,59 @@ final class FieldParsers {
 
     static String parseString(Fields fields, int index) {
         return fields.decodeString(index);
+    }
+
+    static BigDecimal parseBigDecimal(Fields fields, int index) {
+        try {
+            return new BigDecimal(fields.decodeString(index).strip());
+        } catch (NumberFormatException _) {
+            throw fields.createException(index, "a number such as -1234.5");
+        }
+    }
+
+    static LocalDate parseLocalDate(Fields fields, int index) {
+        String text = fields.decodeString(index).strip();
+        try {
+            // LocalDate.parse takes longer than all other columns of a typical row.
+            if (text.length() == 10 && text.charAt(4) == '-' && text.charAt(7) == '-') {
+                int year = parseDigits(text, 0, 4);
+                if (year >= 0) {
+                    return LocalDate.of(year, parseDigits(text, 5, 7), parseDigits(text, 8, 10));
+                }
+            }
+            return LocalDate.parse(text);
+        } catch (DateTimeException _) {
+            throw fields.createException(
+                    index, "a date such as 2024-12-31; read other notations as String");
+        }
+    }
+
+    /** Returns -1 if a character of the range is no ASCII digit. */
+    private static int parseDigits(String text, int start, int end) {
+        int value = 0;
+        for (int index = start; index < end; index++) {
+            int digit = text.charAt(index) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            value = 10 * value + digit;
+        }
+        return value;
+    }
+
+    /** Also accepts SQL's notation, such as {@code 2024-12-31 23:59:00+01}. */
+    static Instant parseInstant(Fields fields, int index) {
+        String text = fields.decodeString(index).strip().replace(' ', 'T');
+        try {
+            // Only Instant.parse covers the years beyond LocalDate's, and only with seconds and Z.
+            return text.endsWith("Z") && text.indexOf(':') != text.lastIndexOf(':')
+                    ? Instant.parse(text)
+                    : OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeException _) {
+            throw fields.createException(
+                    index,
+                    "a time with an offset, such as 2024-12-31T23:59:00Z; read other notations as String");
+        }
     }
 
     static byte[] parseBytes(Fields fields, int index) {

@@ -12,14 +12,20 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Builds records from the fields of a row, through one method handle that the JIT inlines. */
 final class RowParser<T> {
+    private static final Set<Class<?>> PARSED_CLASSES =
+            Set.of(String.class, byte[].class, BigDecimal.class, LocalDate.class, Instant.class);
     private static final Pattern SECTION_TITLE = Pattern.compile("\\[\\w+]");
 
     private final Class<T> type;
@@ -144,7 +150,7 @@ final class RowParser<T> {
             parser =
                     findParser("parseEnum", Enum.class, Enum[].class)
                             .bindTo(type.getEnumConstants());
-        } else if (valueType.isPrimitive() || type == String.class || type == byte[].class) {
+        } else if (valueType.isPrimitive() || PARSED_CLASSES.contains(type)) {
             String name = valueType == byte[].class ? "Bytes" : valueType.getSimpleName();
             parser =
                     findParser(
@@ -157,7 +163,7 @@ final class RowParser<T> {
                                             component.getName(),
                                             component.getDeclaringRecord().getName(),
                                             type.getSimpleName())
-                            + " String, byte[] or an enum");
+                            + " String, byte[], BigDecimal, LocalDate, Instant or an enum");
         }
         parser = parser.asType(parser.type().changeReturnType(type));
         return type.isPrimitive()
