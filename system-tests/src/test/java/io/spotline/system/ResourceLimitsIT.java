@@ -10,12 +10,11 @@ import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.system.jobs.ResourceBoundJob;
+import io.spotline.system.jobs.SleepingJob;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither division nor a combiner exhausts the disk or the heap of a job that fits a worker. */
 class ResourceLimitsIT {
@@ -27,10 +26,9 @@ class ResourceLimitsIT {
                 .isEqualTo((long) SEED_COUNT * VALUES_PER_SEED);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"state-before-gate", "state-behind-cut"})
-    void completesAlthoughTwoProcessorsWouldExceedTheHeap(String kind) throws Exception {
-        assertThat(sumCounts(kind, "--disk-budget=1g"))
+    @Test
+    void completesAlthoughTwoProcessorsWouldExceedTheHeap() throws Exception {
+        assertThat(sumCounts("state", "--disk-budget=1g"))
                 .isEqualTo((long) STATEFUL_TASK_COUNT * SEED_COUNT);
     }
 
@@ -44,6 +42,18 @@ class ResourceLimitsIT {
         try (TestCluster cluster =
                 new TestCluster(
                         directory, "resourceLimits-" + kind, 3, 1, "--memory=256m", diskOption)) {
+            if (kind.equals("state")) {
+                // After revocations, long tasks are divided to store their progress while others
+                // wait.
+                cluster.awaitState(
+                        cluster.submitJob(
+                                SleepingJob.class,
+                                Map.of("count", "3", "millis", "100"),
+                                TestCluster.OUTPUT_URI + "-first"),
+                        JobStates.COMPLETED);
+                cluster.revokeWorkers();
+                cluster.startWorkers();
+            }
             String jobId =
                     JobSubmission.planJob(
                                     cluster.jobsJar,

@@ -114,6 +114,15 @@ public final class WorkerEvents {
         for (RunningTask suspect : registration.getCrash().getSuspectsList()) {
             Partition partition = findPartition(suspect.getKey());
             if (partition != null) {
+                // The error can also strike one of the worker's own threads, which restarts its
+                // JVM.
+                if (registration
+                                .getCrash()
+                                .getCause()
+                                .contains(OutOfMemoryError.class.getSimpleName())
+                        && partition.stage.isDivisible()) {
+                    divisions.forbidDivision(partition.task, "a worker ran out of heap");
+                }
                 failures.recordCrash(
                         partition.task, suspect.getAttemptId(), worker, registration.getCrash());
             }

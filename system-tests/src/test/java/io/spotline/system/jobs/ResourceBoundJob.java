@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 public final class ResourceBoundJob implements Job {
     public static final int SEED_COUNT = 400;
     public static final int VALUES_PER_SEED = 25_000;
-    public static final int STATEFUL_TASK_COUNT = 4;
+    public static final int STATEFUL_TASK_COUNT = 9;
     public static final int ACCUMULATOR_KEY_COUNT = 12_000;
     private static final int ACCUMULATOR_LENGTH = 4096;
     private static final long SEED_NANOS = 15_000_000;
@@ -28,17 +28,7 @@ public final class ResourceBoundJob implements Job {
         Dataset<Long> counts =
                 switch (pipeline.getArgument("kind")) {
                     case "expansion" -> countExpandedSeeds(pipeline);
-                    case "state-before-gate" ->
-                            countSeeds(
-                                    pipeline.range(STATEFUL_TASK_COUNT)
-                                            .mapPartitions(
-                                                    Long.class, _ -> new LargeProcessor(SEED_COUNT))
-                                            .map(Long.class, ResourceBoundJob::delaySeed));
-                    case "state-behind-cut" ->
-                            countSeeds(
-                                    createSeeds(pipeline, STATEFUL_TASK_COUNT)
-                                            .map(Long.class, ResourceBoundJob::delaySeed)
-                                            .mapPartitions(Long.class, _ -> new LargeProcessor(1)));
+                    case "state" -> countWithLargeState(pipeline);
                     default -> countInGrowingAccumulators(pipeline);
                 };
         counts.writeText("counts", String::valueOf);
@@ -57,8 +47,13 @@ public final class ResourceBoundJob implements Job {
                 .countByKey(Long.class, (_, count) -> count);
     }
 
-    private static Dataset<Long> countSeeds(Dataset<Long> seeds) {
-        return seeds.keyByLong(_ -> 0).countByKey(Long.class, (_, count) -> count);
+    /** The processor is behind the cut, so a head keeps it while it waits for pieces. */
+    private static Dataset<Long> countWithLargeState(Pipeline pipeline) {
+        return createSeeds(pipeline, STATEFUL_TASK_COUNT)
+                .map(Long.class, ResourceBoundJob::delaySeed)
+                .mapPartitions(Long.class, _ -> new LargeProcessor())
+                .keyByLong(_ -> 0)
+                .countByKey(Long.class, (_, count) -> count);
     }
 
     /** Two values of 8 bytes merge to 32 KiB. */
@@ -98,23 +93,18 @@ public final class ResourceBoundJob implements Job {
         return seed;
     }
 
-    /** Holds 55% of the heap, and emits {@code resultCount} records for each one. */
+    /** Holds 55% of the heap. */
     private static final class LargeProcessor implements PartitionProcessor<Long, Long> {
         private static final int CHUNK_BYTES = 64 << 10;
 
         private final List<byte[]> chunks = new ArrayList<>();
-        private final int resultCount;
-
-        LargeProcessor(int resultCount) {
-            this.resultCount = resultCount;
-        }
 
         @Override
         public void process(Long number, Emitter<Long> output) {
             while ((long) chunks.size() * CHUNK_BYTES < 0.55 * Runtime.getRuntime().maxMemory()) {
                 chunks.add(new byte[CHUNK_BYTES]);
             }
-            LongStream.range(0, resultCount).forEach(output::emit);
+            output.emit(number);
         }
     }
 }
