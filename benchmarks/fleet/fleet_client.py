@@ -8,6 +8,7 @@ import os
 import shlex
 import shutil
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,9 @@ from fleet_settings import HASHING_JOBS, Fleet, Run
 PACKAGE = "io.spotline.examples"
 FULL_SIZE_SECONDS = 9000
 COUNTER_TIMEOUT_SECONDS = 8
+
+# The time after a submission at which the leader's code is compiled, and its machine has spare CPU.
+WARMUP_SECONDS = 30
 
 # The time without a further member after which a run starts without the missing ones.
 MISSING_MEMBER_SECONDS = 15
@@ -59,6 +63,10 @@ class RunClient:
 
     def get_result_path(self, suffix: str) -> Path:
         return self.fleet.results_directory / f"{self.run.name}.{suffix}"
+
+    def publish_events(self, *events: str) -> None:
+        for event in events:
+            self.events.publish_value(f"{self.run.name}/{event}", time.time())
 
     def create_command(self, *arguments: str) -> list[str]:
         options = self.fleet.list_connection_options(self.run)
@@ -183,7 +191,7 @@ class RunClient:
         self.wait_for_members(previous_member_count)
         self.result["join_seconds"] = time.monotonic() - join_start_time
         self.result["trace_start_epoch_seconds"] = time.time()
-        self.events.publish_value(f"{run.name}/start", time.time())
+        self.publish_events("start")
         job_id = self.query_cli(
             "submit",
             str(self.fleet.examples_jar),
@@ -200,8 +208,11 @@ class RunClient:
         )
         if run.job in HASHING_JOBS:
             self.start_checker()
+        warmup = threading.Timer(WARMUP_SECONDS, self.publish_events, ["warm"])
+        warmup.daemon = True
+        warmup.start()
         self.follow_job(job_id)
-        self.events.publish_value(f"{run.name}/end", True)
+        self.publish_events("warm", "end")
         with ThreadPoolExecutor() as pool:
             log = pool.submit(self.query_cli, "logs", job_id)
             self.result["report"] = self.query_cli("report", job_id)
@@ -245,7 +256,7 @@ class RunClient:
             except OSError as error:
                 self.result["error"] = str(error)
             finally:
-                self.events.publish_value(f"{self.run.name}/downloaded", True)
+                self.publish_events("downloaded")
         self.result["machines"] = [
             self.events.wait_for_value(
                 f"{self.run.name}/machine/{index}", deadline - time.monotonic()
@@ -281,8 +292,7 @@ def run_client(fleet: Fleet, events: EventServer) -> bool:
             except OSError as error:
                 client.result["error"] = str(error)
             member_count = client.result.get("member_count")
-            for event in ["start", "end", "collected"]:
-                events.publish_value(f"{run.name}/{event}", time.time())
+            client.publish_events("start", "warm", "end", "collected")
             report = client.result["report"]
             for later in fleet.runs:
                 if later.time_scale_from == run.name:

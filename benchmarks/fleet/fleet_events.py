@@ -12,6 +12,8 @@ from typing import Any
 
 from fleet_settings import Fleet
 
+# What the client publishes for each run, as RUN/EVENT.
+RUN_EVENTS = ["time-scale", "start", "warm", "end", "collected", "downloaded"]
 LONG_POLL_SECONDS = 20
 RETRY_DELAY_SECONDS = 0.5
 

@@ -1,10 +1,12 @@
 """The store shard, the coordinators or the worker of one machine, and its resource counters."""
 
 import contextlib
+import itertools
 import os
 import re
 import socket
 import subprocess
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -66,10 +68,10 @@ def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen
             process.wait()
 
 
-def measure_run(
-    fleet: Fleet, events: EventClient, run: Run, drivers: list[subprocess.Popen[str]]
-) -> dict[str, Any]:
-    """Passes the start time to the chaos `drivers`, and returns the counters' increase."""
+def start_measurement(
+    events: EventClient, run: Run, drivers: list[subprocess.Popen[str]]
+) -> dict[str, float]:
+    """Passes the run's start time to the chaos `drivers`, and returns the counters."""
     start_time = events.wait_for_value(f"{run.name}/start")
     for driver in drivers:
         assert driver.stdin is not None
@@ -77,16 +79,28 @@ def measure_run(
         with contextlib.suppress(BrokenPipeError):
             driver.stdin.write(f"{start_time}\n")
             driver.stdin.close()
-    start_counters = read_counters()
+    return read_counters()
+
+
+def finish_measurement(
+    fleet: Fleet,
+    events: EventClient,
+    run: Run,
+    drivers: list[subprocess.Popen[str]],
+    start_counters: dict[str, float],
+) -> None:
+    """Publishes the increase of the counters at the run's end."""
     events.wait_for_value(f"{run.name}/end")
-    return {
-        "host": fleet.get_host(fleet.machine_index),
-        "has_failed": any(driver.poll() is not None for driver in drivers),
-    } | {
+    counters: dict[str, Any] = {
         name: round(increase, 2)
         for name, value in read_counters().items()
         if (increase := value - start_counters.get(name, 0)) >= 0.1
     }
+    counters["host"] = fleet.get_host(fleet.machine_index)
+    counters["has_failed"] = any(driver.poll() is not None for driver in drivers)
+    # A slow request must not delay the start of the next run.
+    key = f"{run.name}/machine/{fleet.machine_index}"
+    threading.Thread(target=events.publish_value, args=(key, counters)).start()
 
 
 def get_time_scale(events: EventClient, run: Run) -> float:
@@ -141,8 +155,8 @@ def run_store(fleet: Fleet, events: EventClient) -> None:
                 wait_for_store(fleet, store, log_path)
                 current_command = command
             events.publish_value(f"{run.name}/store/{fleet.machine_index}", True)
-            counters = measure_run(fleet, events, run, [])
-            events.publish_value(f"{run.name}/machine/{fleet.machine_index}", counters)
+            start_counters = start_measurement(events, run, [])
+            finish_measurement(fleet, events, run, [], start_counters)
         for run in fleet.runs:
             events.wait_for_value(f"{run.name}/downloaded")
 
@@ -153,9 +167,11 @@ def prepare_trace(fleet: Fleet, run: Run) -> Path:
         return Path(run.trace)
     name = f"{run.trace}-{run.seed}-{run.jitter_seconds}-{fleet.machine_index}.csv"
     path = fleet.work_directory / name
+    if path.exists():
+        return path
     if run.trace == "none":
         path.write_text("time_s,event,target,value\n")
-    elif not path.exists():
+    else:
         command = [str(fleet.installation / "bin/spotline"), "trace", run.trace]
         command += [f"--seed={run.seed}", f"--burst-jitter-s={run.jitter_seconds}"]
         path.write_bytes(subprocess.check_output(command))
@@ -185,38 +201,56 @@ def list_role_options(fleet: Fleet, run: Run) -> dict[str, list[str]]:
     }
 
 
-def create_driver_command(
-    fleet: Fleet, run: Run, directory: Path, time_scale: float
-) -> list[str]:
-    return [
-        run.get_launcher(),
-        "chaos",
-        *fleet.list_connection_options(run),
-        f"--trace={prepare_trace(fleet, run)}",
-        f"--time-scale={time_scale or 1}",
-        "--start-time=-",
-        f"--work-directory={directory}",
-        f"--keep-logs={directory}",
-        *run.chaos_options,
-    ]
+class DriverGroup(contextlib.ExitStack):
+    """The chaos drivers of this machine for one run, and through them its processes."""
+
+    def __init__(self, fleet: Fleet, run: Run) -> None:
+        super().__init__()
+        self.fleet = fleet
+        self.run = run
+        self.drivers: list[subprocess.Popen[str]] = []
+
+    def start_drivers(self, events: EventClient) -> None:
+        """Does nothing if they have been started."""
+        if self.drivers:
+            return
+        fleet, run = self.fleet, self.run
+        trace_path = prepare_trace(fleet, run)
+        time_scale = get_time_scale(events, run)
+        for process_name, role_options in list_role_options(fleet, run).items():
+            directory = fleet.create_directory(run, process_name)
+            command = [
+                run.get_launcher(),
+                "chaos",
+                *fleet.list_connection_options(run),
+                *role_options,
+                f"--trace={trace_path}",
+                f"--time-scale={time_scale or 1}",
+                "--start-time=-",
+                f"--work-directory={directory}",
+                f"--keep-logs={directory}",
+                *run.chaos_options,
+            ]
+            process = run_process(command, directory / "chaos.log")
+            self.drivers.append(self.enter_context(process))
 
 
 def run_members(fleet: Fleet, events: EventClient) -> None:
-    """Starts this machine's worker or coordinators anew for each run, under a chaos driver."""
-    is_worker = fleet.machine_index >= fleet.first_worker_index
-    for run in fleet.runs:
-        time_scale = get_time_scale(events, run)
-        with contextlib.ExitStack() as driver_scope:
-            drivers = []
-            for process_name, role_options in list_role_options(fleet, run).items():
-                directory = fleet.create_directory(run, process_name)
-                command = create_driver_command(fleet, run, directory, time_scale)
-                process = run_process(command + role_options, directory / "chaos.log")
-                drivers.append(driver_scope.enter_context(process))
-            counters = measure_run(fleet, events, run, drivers)
-            # Workers restart at once, while the client still reads the report.
-            if not is_worker:
+    """Starts this machine's worker or coordinators anew for each run."""
+    is_coordinator = fleet.machine_index < fleet.first_worker_index
+    with contextlib.ExitStack() as machine_scope:
+        groups = [
+            machine_scope.enter_context(DriverGroup(fleet, run)) for run in fleet.runs
+        ]
+        for group, next_group in itertools.zip_longest(groups, groups[1:]):
+            run = group.run
+            group.start_drivers(events)
+            start_counters = start_measurement(events, run, group.drivers)
+            # Coordinators start more slowly than workers, so the next group is ready in advance.
+            if is_coordinator and next_group and not next_group.run.time_scale_from:
+                events.wait_for_value(f"{run.name}/warm")
+                next_group.start_drivers(events)
+            finish_measurement(fleet, events, run, group.drivers, start_counters)
+            if is_coordinator:
                 events.wait_for_value(f"{run.name}/collected")
-            for driver in drivers:
-                driver.terminate()
-            events.publish_value(f"{run.name}/machine/{fleet.machine_index}", counters)
+            group.close()

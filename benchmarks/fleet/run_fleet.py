@@ -11,7 +11,7 @@ import sys
 import threading
 
 from fleet_client import run_client
-from fleet_events import EventClient, EventServer, derive_secret
+from fleet_events import RUN_EVENTS, EventClient, EventServer, derive_secret
 from fleet_machine import run_members, run_store
 from fleet_settings import Fleet, parse_command_line
 
@@ -42,7 +42,7 @@ def run_first_machine(fleet: Fleet) -> bool:
     finally:
         # After an interruption, this ends the processes of all machines.
         for run in fleet.runs:
-            for event in ["time-scale", "start", "end", "collected", "downloaded"]:
+            for event in RUN_EVENTS:
                 events.publish_value(f"{run.name}/{event}", 1)
         store.join()
 
