@@ -262,3 +262,57 @@ Seed 11341 was not verified again, because its history was not available. A job 
 | # | Violation | Cause, inferred from the history and the code | Seeds | Fix |
 | --- | --- | --- | --- | --- |
 | 33 | Two completed jobs reported wall times of 14.4 and 28.7 s, instead of at least 23.1 and 37.2 s. | The leader was paused for 11 s, while the next leader restarted. `ClusterClock.recordNewEntry` takes the first entry of a tenure as current, so an entry that was delayed by the pause probably moved that member's estimate back. | 11505 | Open |
+
+## Review of `b91484d`
+
+That commit narrowed the lower bound of `accounting`. It was reviewed against promise 5 and the code at `9a20082`, without any part in the change
+or in the accounting code. **The exemption is justified, but it was wider than its reason, and the bound itself was weak.**
+
+| Condition or property | Verdict |
+| --- | --- |
+| The task ended in the leader's last second or later, and its worker died before the next leader's first decision. | Justified. No surviving process need know the task, and only a commit per task could change that. |
+| A coordinator's end starts the period only if no report is served until the next epoch. | As strict as a history allows. A follower that dies just before the leader lengthens it by one polling interval, 0.25 s. A paused or partitioned leader starts none, which is stricter than the documentation. |
+| Completed jobs are not exempt. | Strict: each of their tasks has an accepted result. |
+| Tasks of a completed stage were exempt too. | **Too wide.** The stage's record has each task's compute time, so a new leader knows it. They now count if that record is in the decision log. |
+| A copy of the task's partition on a live worker also has its compute time. | Still exempt: a history does not show copies. |
+| The bound counted only each task's last delay, of at most 0.2 s. | **Weak**, also before that commit. A slow job delays its rows for 2 to 45 s in all, so a build that dropped the time of every piece would have passed. The bound of a completed job now includes those delays. |
+| The time of failed, lost and duplicate attempts | Not in the bound, as before. `monotonic_times` keeps whatever a client has seen. |
+
+Each of the two changes has a unit test whose history the earlier check accepts.
+
+## Varying functions, JVM defaults and shuffles
+
+Release 0.2.0 lost rows without any fault, although 572 random pipelines and all these runs had the right bytes. The checker's only
+nondeterministic job changed a value and never the order or the number of records, its workers had equal defaults, and each had a fixed port.
+Seeds from 12000 add what was missing. Lower seeds generate the same jobs and faults as before.
+
+- **A random filter has no expected output.** So the filters pass every even id and decide only on odd ones. Any lost range then lacks an even id.
+- **A probe would hide the case under test.** It is stateful, so it makes its stage keep a head. The divided stages of the new jobs have none.
+- **Jobs under faults cover little.** A run completes 4 to 9 of them, and two of three runs with jobs that change the JVM's defaults passed on
+  0.2.0. Jobs now also run after the faults, on the idle cluster, and three of three runs failed. Only there can the checker demand that a
+  reordering job completes, because a rebuild rightly fails it.
+- A job that restores the defaults after each row defeats any comparison of the JVM's state before and after a task.
+- Default ports alone did not show that a restarted worker counted as several: retries go to healthy workers first. The fault therefore
+  removes those for 8 s.
+
+Each of the 24 varying jobs once on 0.2.0, without faults (measured). All completed; "wrong" means lost, repeated or unmatched rows.
+
+| Ahead of | Order per JVM | Order per attempt | Filter per JVM | Filter per attempt |
+| --- | --- | --- | --- | --- |
+| A `map`, divided by ordinal | wrong | wrong | wrong | wrong |
+| A `pipe` | wrong | wrong | wrong | wrong |
+| A grouping, divided by key | right | right | right | right |
+| A broadcast join | wrong | wrong | right | right |
+| A partitioned join | wrong | wrong | wrong | wrong |
+| A partitioned lookup | wrong | wrong | wrong | wrong |
+
+| Seeds on 0.2.0 | Result (measured) |
+| --- | --- |
+| 12001 to 12004 | All four had wrong output. |
+| 13002 | Wrong output and failed jobs, with mixed locales. |
+| 13004, 13012, 13016 | All three had wrong output, with equal locales. |
+| 13001 and 13003, with `--faults broken_worker_restarts` | In 13003 the broken worker failed a valid job. |
+| Nine from 14001 to 14010 | All passed. They are for the grid shuffle, which 0.2.0 lacks. |
+
+At `9a20082`, each of the 21 checks detected its mutant with the first seed, after that of `output_visibility` was repaired. It had stopped matching
+its source unnoticed, like three before it, so a unit test now requires exactly one match for each.

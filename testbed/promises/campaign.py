@@ -9,7 +9,11 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from promises.configuration import get_configuration, list_baseline_kinds
+from promises.configuration import (
+    get_configuration,
+    list_baseline_kinds,
+    list_job_kinds,
+)
 from promises.history import Json
 from promises.summary import format_result
 from promises.workload import Workload
@@ -54,6 +58,7 @@ def prepare_workload(workload: Workload, seeds: Sequence[int] = ()) -> None:
     if not workload.expected_file.exists():
         workload.create_files()
     for seed in [0, *seeds]:
+        workload.capture_requests(list_job_kinds(get_configuration(seed)))
         kind = list_baseline_kinds(get_configuration(seed))[0]
         if kind in workload.read_expected_files():
             continue

@@ -12,12 +12,14 @@ import zipfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from itertools import repeat
 from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
 from promises.configuration import get_configuration, list_baseline_kinds
 from promises.decision_log import decode_decision
 from promises.history import (
+    FAULT_FREE_KEY_PREFIX,
     FinalState,
     Json,
     OutputRead,
@@ -35,11 +37,10 @@ from promises.outputs import (
     list_files,
 )
 from promises.processes import list_live_processes
-from promises.reference import SLOW_JOB_KINDS
+from promises.submissions import choose_submission
 from promises.workload import CHANGED_INPUT_PATH, Workload, format_input_lines
 
 CLIENT_COUNT = 3
-WORKER_COUNT = 4
 SLOTS_PER_WORKER = 2
 STORE_PATH = "cluster/state"
 # The kernel stamps files with a clock that lags by up to one timer tick.
@@ -48,21 +49,7 @@ FILE_TIME_TOLERANCE_SECONDS = 0.02
 COMPLETION_TIMEOUT_SECONDS = 120
 CLEANUP_TIMEOUT_SECONDS = 20
 AUDIT_TIMEOUT_SECONDS = 5
-# Lower seeds keep the jobs with which they found the bugs in journal/promise-check.md.
-FIRST_SKEWED_JOIN_SEED = 2000
-POLICIES = (
-    ("adaptive",) * 4
-    + ("checkpoint-all",) * 4
-    + (
-        "lineage",
-        "young-daly",
-        "checkpoint-only",
-        "copies-2",
-        "copies-3",
-    )
-)
-PIPE_JOB_KINDS = tuple(kind for kind in SLOW_JOB_KINDS if "pipe" in kind)
-WIDE_POLICIES = ("adaptive", "checkpoint-all", "copies-2", "copies-3")
+MAX_FAULT_FREE_GROUP_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -114,7 +101,7 @@ class Clients:
             {digest for files in expected_files.values() for digest in files.values()},
         )
         self.output_mover = OutputMover(self.store, recorder)
-        self.worker_count = WORKER_COUNT
+        self.worker_count = self.configuration.worker_count
         self.requests = workload.read_requests()
         self.submissions: dict[str, Submission] = {}
         self.submissions_by_job_id: dict[str, Submission] = {}
@@ -128,7 +115,7 @@ class Clients:
             Settings(
                 seed,
                 deployment.clock_tolerance,
-                WORKER_COUNT * SLOTS_PER_WORKER,
+                self.worker_count * SLOTS_PER_WORKER,
                 expected_files,
                 stages,
                 deployment.store_directory is not None,
@@ -257,37 +244,9 @@ class Clients:
         return state
 
     def choose_submission(self, generator: random.Random, key: str) -> Submission:
-        kinds = ["ordered", "chain", "nondeterministic", "throwing", "skewed_join"]
-        join_weight = 6 if self.seed >= FIRST_SKEWED_JOIN_SEED else 0
-        kind = generator.choices(kinds, [6, 7, 3, 1, join_weight])[0]
-        if key == "client0-job1":
-            kind = "changed_input"
-        output_uri = f"s3://output/{key}"
-        if generator.random() < 0.3 and self.deployment.output_directory:
-            output_uri = f"file://{self.deployment.output_directory}/{key}"
-        submission = Submission(
-            key,
-            kind,
-            output_uri,
-            generator.choice(POLICIES),
-            generator.choices([1, 2, 3, WORKER_COUNT + 1], [9, 6, 4, 1])[0],
-            generator.choice([10, 40, 100, 200]),
-            time.time(),
+        return choose_submission(
+            self.seed, generator, key, self.deployment.output_directory
         )
-        if key.startswith(self.configuration.large_job_clients):
-            submission.kind = self.configuration.large_job_kind
-        if self.configuration.has_slow_jobs and generator.random() < 0.75:
-            submission.kind = generator.choice(SLOW_JOB_KINDS + PIPE_JOB_KINDS)
-            submission.delay_millis = generator.choice([10, 20, 40, 40, 100, 200])
-            if submission.delay_millis == 200 and generator.random() < 0.7:
-                # Tasks with over 4 s left store and copy their pieces.
-                submission.policy = "adaptive"
-        if self.configuration.has_user_faults and generator.random() < 0.09:
-            submission.kind = generator.choice(["exiting", "killed", "salted"])
-        if submission.kind == "wide":
-            submission.delay_millis = 0
-            submission.policy = generator.choice(WIDE_POLICIES)
-        return submission
 
     def run_job(
         self, api: ApiClient, generator: random.Random, submission: Submission
@@ -296,7 +255,7 @@ class Clients:
         cancel_delay = (
             generator.uniform(0, 4) if generator.random() < 0.15 else float("inf")
         )
-        if submission.min_worker_count > WORKER_COUNT:
+        if submission.min_worker_count > self.worker_count:
             cancel_delay = 3
         repeats_submission = generator.random() < 0.3
         job_id = self.submit_job(api, submission, jar_variant)
@@ -352,20 +311,31 @@ class Clients:
             if output and output.job_id and self.accepts_new_jobs:
                 self.output_mover.start_move(output)
 
-    def run_last_job(self) -> None:
-        """Run a job that needs every worker, in the fault-free period."""
+    def run_job_on_all_workers(self, key: str, kind: str, delay_millis: int) -> None:
         api = self.create_api_client()
         submission = Submission(
-            "last",
-            "ordered",
-            "s3://output/last",
+            key,
+            kind,
+            f"s3://output/{key}",
             "adaptive",
-            WORKER_COUNT,
-            10,
+            self.worker_count,
+            delay_millis,
             time.time(),
         )
         if job_id := self.submit_job(api, submission):
             self.follow_job(api, job_id)
+
+    def run_fault_free_jobs(self) -> None:
+        """Run jobs on the idle cluster, where the jobs of a group overlap and are divided."""
+        groups = list(self.configuration.fault_free_groups)
+        random.Random(self.seed).shuffle(groups)
+        for index, kinds in enumerate(groups[:MAX_FAULT_FREE_GROUP_COUNT]):
+            if self.is_expired():
+                return
+            self.start_fault_free_period()
+            keys = [f"{FAULT_FREE_KEY_PREFIX}{index}-{kind}" for kind in kinds]
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(self.run_job_on_all_workers, keys, kinds, repeat(40)))
 
     def run_reader(self, address: str) -> None:
         """List the jobs at one coordinator, so that a former leader gets requests too."""
@@ -388,9 +358,10 @@ class Clients:
                 inject_faults()
             finally:
                 self.start_fault_free_period()
-            self.run_last_job()
+            self.run_job_on_all_workers("last", "ordered", 10)
             for future in futures:
                 future.result()
+        self.run_fault_free_jobs()
         self.record_final_state()
 
     def run_baseline(self) -> dict[str, dict[str, str]]:
@@ -513,7 +484,7 @@ class Clients:
             ),
             CLEANUP_TIMEOUT_SECONDS,
         )
-        has_commands = self.configuration.has_slow_jobs
+        has_commands = bool(self.configuration.slow_job_kinds)
         if has_commands:
             wait_until(lambda: not count_hanging_commands(), CLEANUP_TIMEOUT_SECONDS)
         self.recorder.record_event(

@@ -2,13 +2,22 @@
 
 from dataclasses import dataclass, replace
 
-from promises.reference import SLOW_JOB_KINDS
-from promises.workload import DETERMINISTIC_JOB_KINDS
+from promises.reference import (
+    SHUFFLE_JOB_KINDS,
+    SLOW_JOB_KINDS,
+    STATE_CHANGING_JOB_KINDS,
+    VARYING_JOB_KINDS,
+)
+from promises.workload import COMMON_JOB_KINDS, DETERMINISTIC_JOB_KINDS
+
+PIPE_JOB_KINDS = tuple(kind for kind in SLOW_JOB_KINDS if "pipe" in kind)
+FAILING_JOB_KINDS = ("exiting", "killed", "salted")
 
 
 @dataclass(frozen=True)
 class Configuration:
     coordinator_count: int = 3
+    worker_count: int = 4
     large_job_kind: str = ""
     # The clients that submit only jobs of `large_job_kind`.
     large_job_clients: tuple[str, ...] = ()
@@ -16,10 +25,20 @@ class Configuration:
     worker_disk_budget: str = "400m"
     has_directory_store: bool = False
     has_nested_outputs: bool = False
-    has_slow_jobs: bool = False
+    # Three quarters of the jobs have these kinds. A repeated kind is chosen more often.
+    slow_job_kinds: tuple[str, ...] = ()
+    slow_job_delays_millis: tuple[int, ...] = (10, 20, 40, 40, 100, 200)
+    # The slow kinds that are compared with a failure-free run.
+    baseline_kinds: tuple[str, ...] = ()
+    # Some of these groups of kinds run after all faults and other jobs, one group at a time.
+    fault_free_groups: tuple[tuple[str, ...], ...] = ()
+    # Workers get no --port.
+    has_default_ports: bool = False
+    # Each coordinator and worker has another locale, time zone and default charset.
+    has_mixed_locales: bool = False
     # Jobs that crash every worker that runs them, and a user who moves outputs.
     has_user_faults: bool = False
-    # The last worker's, for the whole run: missing_program or wrong_secret.
+    # The last worker's, for the whole run: missing_program, wrong_secret or wrong_endpoint.
     misconfiguration: str = ""
     # Faults of `ExtendedFaults`. A repeated name is chosen more often.
     fault_names: tuple[str, ...] = ()
@@ -41,9 +60,48 @@ CONFIGURATIONS = {
     9: Configuration(has_nested_outputs=True, fault_names=("long_store_outage",)),
     10: Configuration(has_directory_store=True, has_nested_outputs=True),
     11: Configuration(
-        has_slow_jobs=True,
+        slow_job_kinds=SLOW_JOB_KINDS + PIPE_JOB_KINDS,
+        baseline_kinds=SLOW_JOB_KINDS,
         has_user_faults=True,
         fault_names=("task_crash", "hanging_command"),
+    ),
+    12: Configuration(
+        slow_job_kinds=VARYING_JOB_KINDS + ("nan_bits",) * 2,
+        slow_job_delays_millis=(10, 20, 40, 40, 100),
+        baseline_kinds=("nan_bits",),
+        fault_free_groups=tuple((kind,) for kind in (*VARYING_JOB_KINDS, "nan_bits")),
+        has_default_ports=True,
+        fault_names=("task_crash",),
+    ),
+    13: Configuration(
+        slow_job_kinds=("default_formats",) * 4
+        + STATE_CHANGING_JOB_KINDS
+        + ("slow_pipe_sums",) * 2,
+        slow_job_delays_millis=(10, 20, 40),
+        baseline_kinds=("default_formats", "slow_pipe_sums"),
+        fault_free_groups=tuple(
+            ("default_formats", kind) for kind in STATE_CHANGING_JOB_KINDS
+        ),
+        has_default_ports=True,
+        has_mixed_locales=True,
+        fault_names=("task_crash",),
+    ),
+    14: Configuration(
+        worker_count=9,
+        slow_job_kinds=SHUFFLE_JOB_KINDS,
+        slow_job_delays_millis=(20, 40, 40, 100),
+        baseline_kinds=SHUFFLE_JOB_KINDS,
+        has_default_ports=True,
+        fault_names=(
+            "worker_kill",
+            "worker_pause",
+            "coordinator_kill",
+            "full_disk",
+            "worker_file_damage",
+            "worker_store_partition",
+            "correlated_loss",
+            "fleet_resize",
+        ),
     ),
 }
 
@@ -58,10 +116,32 @@ def get_configuration(seed: int) -> Configuration:
     if configuration.large_job_kind == "wide" and seed % 2 == 0:
         # Without evictions, one checkpoint makes over 25,000 copies obsolete.
         return replace(configuration, disk_size="3g", worker_disk_budget="2g")
+    if has_only_coordinator_kills(seed):
+        # A replaced JVM, like any other loss of a worker, rightly repeats tasks.
+        kinds = configuration.slow_job_kinds
+        return replace(
+            configuration,
+            has_user_faults=False,
+            fault_free_groups=(),
+            slow_job_kinds=tuple(
+                kind for kind in kinds if kind not in STATE_CHANGING_JOB_KINDS
+            ),
+        )
     if configuration.has_user_faults:
-        if has_only_coordinator_kills(seed):
-            return replace(configuration, has_user_faults=False)
         misconfigurations = ("", "missing_program", "", "wrong_secret", "")
+        return replace(configuration, misconfiguration=misconfigurations[seed % 5])
+    if configuration.has_mixed_locales and seed % 2 == 1:
+        return replace(
+            configuration,
+            slow_job_kinds=configuration.slow_job_kinds + ("slow_pipe_sums",) * 4,
+            misconfiguration="missing_program",
+            fault_names=configuration.fault_names + ("broken_worker_restarts",) * 3,
+        )
+    if configuration.has_mixed_locales and seed % 4 == 0:
+        # Only another job can then be the cause of other formats.
+        return replace(configuration, has_mixed_locales=False)
+    if configuration.slow_job_kinds == SHUFFLE_JOB_KINDS:
+        misconfigurations = ("", "wrong_endpoint", "", "wrong_secret", "")
         return replace(configuration, misconfiguration=misconfigurations[seed % 5])
     return configuration
 
@@ -70,4 +150,14 @@ def list_baseline_kinds(configuration: Configuration) -> tuple[str, ...]:
     """Return the kinds of job whose failure-free results `configuration` adds."""
     if configuration.large_job_kind:
         return (configuration.large_job_kind,)
-    return SLOW_JOB_KINDS if configuration.has_slow_jobs else DETERMINISTIC_JOB_KINDS
+    return configuration.baseline_kinds or DETERMINISTIC_JOB_KINDS
+
+
+def list_job_kinds(configuration: Configuration) -> set[str]:
+    """Return the kinds of job that a run with `configuration` can submit."""
+    return {
+        *COMMON_JOB_KINDS,
+        *list_baseline_kinds(configuration),
+        *configuration.slow_job_kinds,
+        *(FAILING_JOB_KINDS if configuration.has_user_faults else ()),
+    }

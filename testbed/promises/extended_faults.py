@@ -5,16 +5,27 @@ A seed samples from the methods of `ClusterFaults`, so a new one would change ev
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from promises import network
 from promises.clients import wait_until
-from promises.faults import CHECKPOINTS, PARTS, PRODUCT_OBJECTS, ClusterFaults
+from promises.faults import (
+    CHECKPOINTS,
+    PARTS,
+    PRODUCT_OBJECTS,
+    ClusterFaults,
+    ResourceBusyError,
+)
 from promises.history import Fault
+from promises.nodes import NOTICE_SECONDS, Node
 from promises.store_client import ALL_REQUESTS
 
 # The POST requests for these keys create and complete multipart uploads.
 UPLOADS = f"{CHECKPOINTS}|{PARTS}"
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
+# Below the 15 s after which the failures of the only remaining worker rightly fail a job.
+BROKEN_WORKER_SECONDS = 8
 
 
 class ExtendedFaults(ClusterFaults):
@@ -35,6 +46,73 @@ class ExtendedFaults(ClusterFaults):
 
     def inject_hanging_command(self) -> None:
         self.offer_trigger("hang", "hanging_command")
+
+    def inject_broken_worker_restarts(self) -> None:
+        """Leave only the misconfigured worker, and restart it once it has failed some tasks."""
+        *healthy_workers, broken_worker = self.workers
+        with self.reserve_resources(*self.workers):
+            with self.stop_nodes("broken_worker_restarts", healthy_workers):
+                for _ in range(3):
+                    time.sleep(BROKEN_WORKER_SECONDS / 3)
+                    broken_worker.stop_process()
+                    broken_worker.start_process()
+            # Otherwise a concurrent fault could extend the period without a healthy worker.
+            self.sleep_randomly(4, 6)
+
+    def inject_worker_file_damage(self) -> None:
+        """For up to 3 s, corrupt or delete any files of some workers, short-lived ones too."""
+        workers = self.choose_nodes(self.workers)
+        self.record_fault("partition_corruption", workers)
+        self.record_fault("worker_file_damage", workers)
+        for _ in range(self.generator.choice([1, 3, 10])):
+            for worker in workers:
+                for path in self.choose_files(
+                    worker.data_directory, includes_jars=True
+                ):
+                    if self.generator.random() < 0.2:
+                        path.unlink(missing_ok=True)
+                    else:
+                        self.corrupt_file(path)
+            time.sleep(0.3)
+
+    def inject_worker_store_partition(self) -> None:
+        if not self.store_node.command_prefix:
+            # On loopback, all nodes share one network namespace.
+            raise ResourceBusyError
+        workers = self.generator.sample(self.workers, self.generator.choice([1, 1, 3]))
+        with self.reserve_resources("network"):
+            self.record_fault("worker_store_partition", workers)
+            with network.partition_nodes(workers, [self.store_node]):
+                self.sleep_randomly(3, 8)
+            self.record_fault("heal", [])
+
+    def revoke_workers(self, name: str, workers: list[Node]) -> None:
+        """Stop `workers` at the same time, with or without a notice, and erase their disks."""
+        notice_seconds = self.generator.choice([0, 0, NOTICE_SECONDS])
+        self.record_fault(name, workers, notice_seconds)
+        with ThreadPoolExecutor(len(workers)) as executor:
+            list(executor.map(lambda node: node.stop_process(notice_seconds), workers))
+        for worker in workers:
+            worker.erase_disk()
+
+    def inject_correlated_loss(self) -> None:
+        workers = self.generator.sample(self.workers, max(1, len(self.workers) // 3))
+        with self.reserve_resources(*workers):
+            self.revoke_workers("correlated_loss", workers)
+            self.sleep_randomly(0, 2)
+            for worker in workers:
+                worker.start_process()
+
+    def inject_fleet_resize(self) -> None:
+        """Halve the fleet, and double it once further stages have started on the other half."""
+        workers = self.generator.sample(self.workers, (len(self.workers) + 1) // 2)
+        with self.reserve_resources(*workers):
+            self.revoke_workers("fleet_resize", workers)
+            self.sleep_randomly(2, 5)
+            self.wait_for_task_progress()
+            for worker in workers:
+                worker.start_process()
+        self.sleep_randomly(2, 4)
 
     def inject_multiple_empty_disks(self) -> None:
         """At least one member keeps its disk, so the group must repair itself."""

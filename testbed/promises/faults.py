@@ -137,13 +137,14 @@ class ProcessFaults:
                     flipped = byte[0] ^ (1 << self.generator.randrange(8))
                     os.pwrite(file.fileno(), bytes([flipped]), offset)
 
-    def choose_files(self, directory: Path) -> list[Path]:
+    def choose_files(self, directory: Path, includes_jars: bool = False) -> list[Path]:
         share = self.generator.choice([0.1, 0.5, 1])
         return [
             Path(parent, name)
             for parent, _, names in os.walk(directory)
             for name in names
-            if not name.endswith(".jar") and self.generator.random() < share
+            if (includes_jars or not name.endswith(".jar"))
+            and self.generator.random() < share
         ]
 
     def inject_worker_kill(self) -> None:
@@ -380,15 +381,11 @@ class ClusterFaults(ProcessFaults):
         name = self.generator.choice(
             ["partition", "partition", "one_way_packets", "one_way_connections"]
         )
-
-        def set_partition(is_active: bool) -> None:
-            if name == "one_way_connections":
-                network.set_connection_block(side, other_side, is_active)
-                return
-            network.set_packet_loss(side, other_side, is_active)
-            if name == "partition":
-                network.set_packet_loss(other_side, side, is_active)
-
+        apply_partition = {
+            "partition": network.partition_nodes,
+            "one_way_packets": network.drop_packets,
+            "one_way_connections": network.block_connections,
+        }[name]
         with self.reserve_resources("network"):
             self.recorder.record_event(
                 Fault(
@@ -401,9 +398,8 @@ class ClusterFaults(ProcessFaults):
                     ],
                 )
             )
-            set_partition(True)
-            self.sleep_randomly(1, 6)
-            set_partition(False)
+            with apply_partition(side, other_side):
+                self.sleep_randomly(1, 6)
             self.record_fault("heal", [])
 
     def inject_clock_step(self) -> None:

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any, TypeVar, get_args
 
 Json = dict[str, Any]
+# Starts the key of a job that runs after all faults and other jobs.
+FAULT_FREE_KEY_PREFIX = "fault-free-"
 
 
 @dataclass

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import network
-from promises.clients import STORE_PATH, WORKER_COUNT, Clients, Deployment
+from promises.clients import STORE_PATH, Clients, Deployment
 from promises.configuration import get_configuration, has_only_coordinator_kills
 from promises.extended_faults import ExtendedFaults
 from promises.faults import (
@@ -76,7 +76,7 @@ def run_seed(
     uses_loopback = "network_partition" not in fault_names and seed % 3 == 0
     names = ["store"]
     names += [f"coordinator{index}" for index in range(configuration.coordinator_count)]
-    names += [f"worker{index}" for index in range(WORKER_COUNT)]
+    names += [f"worker{index}" for index in range(configuration.worker_count)]
     addresses = [
         f"127.0.0.1:{7000 + 10 * index}"
         if uses_loopback
@@ -113,8 +113,12 @@ def run_seed(
         nodes[-1].slot_count = 1
     if fault_names and configuration.misconfiguration:
         nodes[-1].misconfigure_worker(configuration.misconfiguration)
-    for node in nodes:
+    for index, node in enumerate(nodes):
         node.disk_budget = configuration.worker_disk_budget
+        if node.role == "worker":
+            node.has_default_port = configuration.has_default_ports
+        if fault_names and configuration.has_mixed_locales and node.role != "store":
+            node.set_locale(seed + index)
         if "clock_step" in fault_names and node.role != "store":
             set_clock_offset(node, 0)
             node.environment |= {

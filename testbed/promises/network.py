@@ -1,6 +1,8 @@
 """One network namespace per node, joined by a bridge in the run's own namespace."""
 
+import contextlib
 import subprocess
+from collections.abc import Iterator
 
 from promises.nodes import Node
 
@@ -67,16 +69,38 @@ def set_packet_loss(
         )
 
 
-def set_connection_block(
-    clients: list[Node], servers: list[Node], is_blocked: bool
-) -> None:
+def list_listening_ports(node: Node) -> list[str]:
+    """Return ports or ranges. A worker's default port changes with each of its JVMs."""
+    if not node.has_default_port:
+        return [f"{node.port}-{int(node.port) + 2}"]
+    command = [*node.command_prefix, "ss", "--no-header", "--listening", "--tcp", "-n"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    return sorted({line.split()[3].rsplit(":", 1)[1] for line in lines})
+
+
+@contextlib.contextmanager
+def block_connections(clients: list[Node], servers: list[Node]) -> Iterator[None]:
     """Block connections from `clients` to `servers`; those in the other direction work."""
+    rules = [
+        f"to {server.host} ipproto tcp dport {ports} blackhole"
+        for server in servers
+        for ports in list_listening_ports(server)
+    ]
     for client in clients:
-        run_ip_commands(
-            [
-                f"rule {'add' if is_blocked else 'delete'} to {server.host} ipproto tcp"
-                f" dport {server.port}-{int(server.port) + 2} blackhole"
-                for server in servers
-            ],
-            client,
-        )
+        run_ip_commands([f"rule add {rule}" for rule in rules], client)
+    yield
+    for client in clients:
+        run_ip_commands([f"rule delete {rule}" for rule in rules], client)
+
+
+@contextlib.contextmanager
+def drop_packets(senders: list[Node], receivers: list[Node]) -> Iterator[None]:
+    set_packet_loss(senders, receivers, True)
+    yield
+    set_packet_loss(senders, receivers, False)
+
+
+@contextlib.contextmanager
+def partition_nodes(side: list[Node], other_side: list[Node]) -> Iterator[None]:
+    with drop_packets(side, other_side), drop_packets(other_side, side):
+        yield

@@ -19,6 +19,13 @@ from promises.workload import Workload
 
 NOTICE_SECONDS = 2
 SIGNAL_TIMEOUT_SECONDS = 10
+# Language, country, time zone and charset: decimal commas, a dotless i, other digits and eras.
+LOCALES = (
+    ("de", "DE", "Pacific/Kiritimati", "ISO-8859-1"),
+    ("tr", "TR", "America/St_Johns", "UTF-8"),
+    ("ar", "EG", "Asia/Kathmandu", "UTF-8"),
+    ("th", "TH", "Pacific/Pago_Pago", "US-ASCII"),
+)
 
 
 class Node:
@@ -41,6 +48,7 @@ class Node:
         self.data_directory = disk / "data"
         self.disk_budget = Configuration.worker_disk_budget
         self.slot_count = SLOTS_PER_WORKER
+        self.has_default_port = False
         self.workload = workload
         self.deployment = deployment
         self.recorder = recorder
@@ -66,7 +74,9 @@ class Node:
                 f"--address={self.address}",
                 f"--store={self.deployment.get_store_uri()}",
             ]
-        endpoint = [f"--host={self.host}", f"--port={self.port}"]
+        endpoint = [f"--host={self.host}"]
+        if not self.has_default_port:
+            endpoint.append(f"--port={self.port}")
         if self.role == "store":
             return [
                 *endpoint,
@@ -200,8 +210,19 @@ class Node:
         self.environment |= {
             "missing_program": {"PATH": os.environ["PATH"]},
             "wrong_secret": {"AWS_SECRET_ACCESS_KEY": "wrong"},
+            # Nothing listens on this port of the run's own network namespaces.
+            "wrong_endpoint": {"AWS_ENDPOINT_URL": "http://127.0.0.1:9"},
         }[name]
         self.recorder.record_event(Fault(name, time.time(), [self.name]))
+
+    def set_locale(self, index: int) -> None:
+        """The JVM ignores LANG unless that locale is installed, so it gets properties too."""
+        language, country, time_zone, charset = LOCALES[index % len(LOCALES)]
+        self.environment |= {
+            "LANG": f"{language}_{country}.{charset}",
+            "TZ": time_zone,
+            "JAVA_TOOL_OPTIONS": f"-Duser.language={language} -Duser.country={country} -Dfile.encoding={charset}",
+        }
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.data_directory, ignore_errors=True)

@@ -7,6 +7,7 @@ import random
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 ROW_COUNT = 9000
@@ -23,13 +24,38 @@ SLOW_JOB_KINDS = tuple(
     for consumer in ("sums", "sampled", "indexed", "top")
 )
 
+VARYING_JOB_KINDS = tuple(
+    f"varying_{variation}_{site}"
+    for variation in ("jvm_order", "attempt_order", "jvm_filter", "attempt_filter")
+    for site in (
+        "ordinal",
+        "pipe",
+        "key",
+        "broadcast_join",
+        "partitioned_join",
+        "partitioned_lookup",
+    )
+)
+JVM_ORDER_JOB_KINDS = tuple(kind for kind in VARYING_JOB_KINDS if "jvm_order" in kind)
+STATE_CHANGING_JOB_KINDS = (
+    "changed_defaults",
+    "restored_defaults",
+    "reflected_defaults",
+)
+SHUFFLE_JOB_KINDS = ("shuffle_groups", "shuffle_sums")
+SHUFFLE_STAGE_COUNT = 3
+
 # The lines of each output of a job, in the order of its part files.
 Outputs = dict[str, list[str]]
 
 
 def compute_row_delay_seconds(kind: str, delay_millis: int) -> float:
     """Return a lower bound of the time for which a completed job has delayed its rows."""
-    row_count = ROW_COUNT if kind in SLOW_JOB_KINDS else 0
+    row_count = 0
+    if kind in VARYING_JOB_KINDS:
+        row_count = ROW_COUNT // 2 if "filter" in kind else ROW_COUNT
+    elif kind in (*SLOW_JOB_KINDS, *SHUFFLE_JOB_KINDS, "default_formats", "nan_bits"):
+        row_count = ROW_COUNT * (SHUFFLE_STAGE_COUNT if kind == "shuffle_groups" else 1)
     return row_count * delay_millis * ROW_DELAY_MICROS_PER_MILLI / 1e6
 
 
@@ -226,9 +252,84 @@ def compare_slow(outputs: Outputs) -> dict[str, bool]:
     }
 
 
+def compare_varying(outputs: Outputs, is_filtered: bool) -> dict[str, bool]:
+    """No row is repeated, changed or unmatched. Only a filter omits rows, and only odd ids."""
+    rows = generate_rows()
+    allowed_lines = {f"{row.id}\t{row.key}" for row in rows}
+    required_lines = {
+        f"{row.id}\t{row.key}" for row in rows if row.id % 2 == 0 or not is_filtered
+    }
+    lines = set(outputs["early"])
+    return {
+        "early": len(lines) == len(outputs["early"])
+        and required_lines <= lines <= allowed_lines,
+        "final": sorted(outputs["final"]) == sorted(outputs["early"]),
+    }
+
+
+def compare_default_formats(outputs: Outputs) -> dict[str, bool]:
+    """Every worker uses UTC, UTF-8 and a locale with a decimal point, whatever other jobs do."""
+    lines = []
+    for row in generate_rows():
+        time = datetime.fromtimestamp(row.id * 3600, UTC)
+        text = f"{row.id} {row.key / 4:.2f} {time:%Y-%m-%d %H} {time:%Y-%m-%d} ID UTF-8"
+        lines.append(f"{text}\t{text}")
+    return {"formatted": sorted(outputs["formatted"]) == sorted(lines)}
+
+
+def compare_unchanged_rows(outputs: Outputs) -> dict[str, bool]:
+    return {"final": outputs["final"] == format_lines(generate_rows())}
+
+
+def compare_nan_bits(outputs: Outputs) -> dict[str, bool]:
+    """The undivided run fixes the bits in the last field."""
+    lines = [line.rsplit("\t", 1)[0] for line in outputs["final"]]
+    return compare_unchanged_rows({"final": lines})
+
+
+def skew_key(value: int) -> int:
+    return (value * 7919 % MODULUS) ** 2 // (MODULUS**2 // ROW_COUNT + 1)
+
+
+def compare_shuffle_groups(outputs: Outputs) -> dict[str, bool]:
+    """The running sums depend on the order of rows, which the undivided run fixes."""
+    rows = generate_rows()
+    for _ in range(SHUFFLE_STAGE_COUNT):
+        groups = group_rows(rows, lambda row: row.key).values()
+        rows = []
+        for group in groups:
+            id_sum = sum(row.id for row in group)
+            rows += [row._replace(key=skew_key(id_sum + row.id)) for row in group]
+    lines = [line.rsplit("\t", 1)[0] for line in outputs["grouped"]]
+    return {"grouped": sorted(lines) == sorted(format_lines(rows))}
+
+
+def compare_shuffle_sums(outputs: Outputs) -> dict[str, bool]:
+    """Each sum is compared with that of all input values that contribute to it."""
+    addends = {(row.id, row.key): [row] for row in generate_rows()}
+    for _ in range(SHUFFLE_STAGE_COUNT):
+        id_sums: Counter[int] = Counter()
+        groups: dict[int, list[Row]] = defaultdict(list)
+        for (row_id, key), rows in addends.items():
+            for index in range(3):
+                new_key = skew_key(row_id * 3 + key + index)
+                id_sums[new_key] += row_id
+                groups[new_key] += rows
+        addends = {(id_sums[key], key): rows for key, rows in groups.items()}
+    fields = [line.split("\t") for line in outputs["summed"]]
+    sums = {(int(row[0]), int(row[1])): float(row[2]) for row in fields}
+    return {
+        "summed": len(fields) == len(addends)
+        and all(
+            is_sum_correct(sums.get(pair, math.nan), rows)
+            for pair, rows in addends.items()
+        )
+    }
+
+
 def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
     """Return a description of each difference between `outputs` and the reference."""
-    compare_outputs = {
+    comparisons: dict[str, Callable[[Outputs], dict[str, bool]]] = {
         "ordered": compare_ordered,
         "skewed_join": compare_skewed_join,
         "chain": compare_chain,
@@ -236,12 +337,21 @@ def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
         "nondeterministic": compare_nondeterministic,
         "large_objects": compare_large_objects,
         "wide": compare_wide,
+        "nan_bits": compare_nan_bits,
+        "default_formats": compare_default_formats,
+        "shuffle_groups": compare_shuffle_groups,
+        "shuffle_sums": compare_shuffle_sums,
         **dict.fromkeys(SLOW_JOB_KINDS, compare_slow),
-    }.get(kind)
-    if compare_outputs is None:
+        **dict.fromkeys(STATE_CHANGING_JOB_KINDS, compare_unchanged_rows),
+        **dict.fromkeys(
+            VARYING_JOB_KINDS,
+            functools.partial(compare_varying, is_filtered="filter" in kind),
+        ),
+    }
+    if kind not in comparisons:
         return [f"a job of kind={kind} has no valid output"]
     try:
-        results = compare_outputs(outputs)
+        results = comparisons[kind](outputs)
     except (KeyError, ValueError, IndexError) as error:
         return [f"an output is absent or malformed: {error!r}"]
     return [

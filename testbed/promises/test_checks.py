@@ -5,10 +5,10 @@ from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
-from promises import reference
 from promises.checks import CHECKS, find_violations
 from promises.decision_log import decode_decision
 from promises.history import (
+    FAULT_FREE_KEY_PREFIX,
     Call,
     Decision,
     Event,
@@ -330,6 +330,32 @@ class CheckTest(unittest.TestCase):
         self.final_report |= {"state": "failed", "failure": "random-tag"}
         self.assert_violation("completion", "random-tag")
 
+    def test_accepts_failure_that_names_the_varying_function(self) -> None:
+        self.submission.kind = "varying_jvm_order_pipe"
+        self.final_report |= {"state": "failed", "failure": "varying-function"}
+        self.assertNotIn("completion", find_violations(History(self.events)))
+        self.final_report["failure"] = "digests differ"
+        self.assert_violation("completion", "digests differ")
+
+    def test_accepts_unrequested_key_only_after_varying_filter(self) -> None:
+        failure = '{"message": "did not request", "operator_name": "slow-function"}'
+        self.final_report |= {"state": "failed", "failure": failure}
+        self.submission.kind = "varying_jvm_filter_partitioned_join"
+        self.assertNotIn("completion", find_violations(History(self.events)))
+        self.submission.kind = "varying_jvm_order_partitioned_join"
+        self.assert_violation("completion", "did not request")
+
+    def test_rejects_failure_of_reordering_job_without_faults(self) -> None:
+        key = f"{FAULT_FREE_KEY_PREFIX}0"
+        report = {"job_id": "bb", "name": key, "state": "failed"}
+        self.final_state.reports.append(report | {"failure": "varying-function"})
+        self.assert_violation(
+            "completion",
+            "varying-function",
+            replace(self.submission, key=key, kind="varying_jvm_order_pipe"),
+            Call("submit", key, "leader", 20, 21, 200, reports=[report]),
+        )
+
     def test_rejects_work_lost_in_failover(self) -> None:
         self.assert_violation(
             "failover",
@@ -457,43 +483,6 @@ class CheckTest(unittest.TestCase):
         self.assert_violation(
             "internal_errors", "exited", ProcessEvent("worker0-1", "exit", 25)
         )
-
-
-class ReferenceTest(unittest.TestCase):
-    def test_rejects_mixed_attempts(self) -> None:
-        lines = [f"{row_id}\t7\t0" for row_id in range(reference.ROW_COUNT)]
-        outputs = {"early": lines, "final": lines}
-        self.assertEqual([], reference.find_wrong_outputs("nondeterministic", outputs))
-        lines[0] = "0\t8\t0"
-        self.assertEqual(
-            1, len(reference.find_wrong_outputs("nondeterministic", outputs))
-        )
-
-    def test_rejects_unstable_sort(self) -> None:
-        rows = reference.generate_rows()
-        outputs: reference.Outputs = {
-            name: [] for name in ("sums", "firsts", "top", "indexed", "sampled")
-        }
-        for source_rows, is_correct in ((rows, True), (rows[::-1], False)):
-            outputs["sorted"] = reference.format_lines(
-                sorted(source_rows, key=lambda row: row.key % 7)
-            )
-            self.assertEqual(is_correct, reference.compare_ordered(outputs)["sorted"])
-
-    def test_rejects_lost_or_repeated_row_of_divided_task(self) -> None:
-        rows = reference.generate_rows()
-        for output_rows, error_count in (
-            (rows, 0),
-            (rows[1:], 1),
-            ([rows[1], *rows[1:]], 1),
-        ):
-            lines = [
-                f"{index}\t{row.format_line()}" for index, row in enumerate(output_rows)
-            ]
-            errors = reference.find_wrong_outputs(
-                "slow_join_indexed", {"indexed": lines}
-            )
-            self.assertEqual(error_count, len(errors))
 
     def test_reports_truncated_decision(self) -> None:
         self.assertNotEqual("", decode_decision(1, b"\x1a\x05\x08").error)

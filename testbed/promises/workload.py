@@ -11,21 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises.history import Json
-from promises.reference import SLOW_JOB_KINDS, WIDE_PARTITION_COUNT, generate_rows
+from promises.reference import WIDE_PARTITION_COUNT, generate_rows
 from promises.store_client import REGION, StoreClient
 
 DETERMINISTIC_JOB_KINDS = ("ordered", "skewed_join", "chain", "changed_input")
-JOB_KINDS = (
-    *DETERMINISTIC_JOB_KINDS,
-    *SLOW_JOB_KINDS,
-    "exiting",
-    "killed",
-    "salted",
-    "nondeterministic",
-    "throwing",
-    "large_objects",
-    "wide",
-)
+COMMON_JOB_KINDS = (*DETERMINISTIC_JOB_KINDS, "nondeterministic", "throwing")
 TOOL_DIRECTORY = Path(__file__).parent / "tools"
 CHANGED_INPUT_PATH = "mutable/rows.tsv"
 # A source has sqrt(bytes / 32 KiB) tasks, and one file gets one split less than that.
@@ -91,7 +81,9 @@ class Workload:
         return StoreClient(store_address, "checker", self.secret_file.read_text())
 
     def read_requests(self) -> dict[str, Json]:
-        """Return a SubmitRequest for each job kind."""
+        """Return a SubmitRequest for each captured job kind."""
+        if not self.requests_file.exists():
+            return {}
         return dict(json.loads(self.requests_file.read_text()))
 
     def read_expected_files(self) -> dict[str, dict[str, str]]:
@@ -132,7 +124,6 @@ class Workload:
             subprocess.run(
                 list(map(str, command)), check=True, stdout=subprocess.DEVNULL
             )
-        self.capture_requests()
 
     def create_aot_cache(self) -> None:
         """Let the launcher create its cache now, instead of during a run."""
@@ -140,9 +131,12 @@ class Workload:
             [self.launcher, "create-cache"], capture_output=True, check=False
         )
 
-    def capture_requests(self) -> None:
-        """Obtain each job's graph from `spotline submit`, so that runs need no client JVM."""
-        SubmissionCapture.requests = {}
+    def capture_requests(self, kinds: set[str]) -> None:
+        """Obtain the missing graphs from `spotline submit`, so that runs need no client JVM."""
+        SubmissionCapture.requests = self.read_requests()
+        missing_kinds = kinds - SubmissionCapture.requests.keys()
+        if not missing_kinds:
+            return
         with http.server.ThreadingHTTPServer(
             ("127.0.0.1", 0), SubmissionCapture
         ) as server:
@@ -178,7 +172,7 @@ class Workload:
                     )
 
             with ThreadPoolExecutor(8) as executor:
-                list(executor.map(submit_job, JOB_KINDS))
+                list(executor.map(submit_job, missing_kinds))
             server.shutdown()
         self.requests_file.write_text(json.dumps(SubmissionCapture.requests))
 

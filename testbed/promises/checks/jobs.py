@@ -6,6 +6,11 @@ from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline
+from promises.history import FAULT_FREE_KEY_PREFIX
+from promises.reference import (
+    JVM_ORDER_JOB_KINDS,
+    VARYING_JOB_KINDS,
+)
 from promises.workload import CHANGED_INPUT_PATH
 
 # What the failure of a job that may fail has to name.
@@ -16,6 +21,7 @@ EXPECTED_FAILURES = {
     "salted": "salted-filter",
     "nondeterministic": "random-tag",
     "changed_input": CHANGED_INPUT_PATH,
+    **dict.fromkeys(VARYING_JOB_KINDS, "varying-function"),
 }
 # Allows for the time from a task's last operator to the leader's receipt of its result.
 TASK_REPORT_SECONDS = 1
@@ -106,6 +112,10 @@ def check_final_states(timeline: Timeline) -> Iterator[str]:
 
 
 def is_failure_expected(job: Job) -> bool:
+    if job.submission.kind in JVM_ORDER_JOB_KINDS and job.submission.key.startswith(
+        FAULT_FREE_KEY_PREFIX
+    ):
+        return False
     if job.submission.kind == "nondeterministic":
         source_attempts = Counter(
             event.partition_index
@@ -114,8 +124,12 @@ def is_failure_expected(job: Job) -> bool:
         )
         if max(source_attempts.values(), default=0) < 2:
             return False
+    failure = job.final_report.get("failure", "")
+    if "filter_partitioned" in job.submission.kind and "did not request" in failure:
+        # The engine cannot tell which of the repeated operators differs, and names the lookup.
+        return '"operator_name": "slow-function"' in failure
     cause = EXPECTED_FAILURES.get(job.submission.kind)
-    return cause is not None and cause in job.final_report.get("failure", "")
+    return cause is not None and cause in failure
 
 
 def check_completion(timeline: Timeline) -> Iterator[str]:

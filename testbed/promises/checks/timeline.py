@@ -84,17 +84,24 @@ class Job:
         )
 
     def list_consumers(self, stage_index: int) -> list[int]:
+        # Of a partitioned table, only the stage that shuffles it reads any partition.
+        unread_kinds = (
+            ("INPUT_KIND_BROADCAST", "INPUT_KIND_CONDITION")
+            if "partitioned" in self.submission.kind
+            else ()
+        )
         return [
             index
             for index, stage in enumerate(self.stages)
             if any(
                 source.get("stage_index", 0) == stage_index
+                and source.get("kind") not in unread_kinds
                 for source in stage.get("inputs", [])
             )
         ]
 
     def find_stage(self, operator: str) -> int:
-        """Ignore the conditional stages, which repeat operators and are skipped here."""
+        """Ignore the conditional stages, which repeat operators that log nothing or are skipped."""
         return next(
             index
             for index, stage in enumerate(self.stages)

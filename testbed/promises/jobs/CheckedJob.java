@@ -18,6 +18,10 @@ public final class CheckedJob implements Job {
             return new Row(id, newKey, value, payload);
         }
 
+        Row withPayload(String newPayload) {
+            return new Row(id, key, value, newPayload);
+        }
+
         Row addValue(Row other) {
             return new Row(id, key, value + other.value, payload);
         }
@@ -46,11 +50,17 @@ public final class CheckedJob implements Job {
             SlowJobs.defineJob(pipeline, names[1], names[2], log);
             return;
         }
+        if (kind.startsWith("varying_")) {
+            String[] names = kind.split("_", 4);
+            VaryingJobs.defineJob(pipeline, names[1], names[2], names[3], log);
+            return;
+        }
         String input = pipeline.getArgument("input");
         Dataset<Row> source =
                 kind.equals("wide")
                         ? pipeline.read(input, new SplitFormat())
                         : pipeline.readTsv(input, Row.class);
+        // Only operators that lead to an output run, so some kinds can omit the probe.
         Dataset<Row> rows = log.addProbe(source, "read");
         switch (kind) {
             case "ordered" -> defineOrdered(rows, log);
@@ -63,6 +73,13 @@ public final class CheckedJob implements Job {
             case "salted" -> defineSalted(rows);
             case "large_objects" -> defineLargeObjects(rows, log);
             case "wide" -> defineWide(rows, log);
+            case "nan_bits" -> defineNanBits(source, log);
+            case "default_formats" -> DefaultFormats.defineJob(rows, log);
+            case "changed_defaults" -> ChangingDefaults.defineJob(rows, false, log);
+            case "restored_defaults" -> ChangingDefaults.defineJob(rows, true, log);
+            case "reflected_defaults" -> ReflectiveDefaults.defineJob(rows, log);
+            case "shuffle_groups" -> ShuffleJobs.defineGroupingJob(source, log);
+            case "shuffle_sums" -> ShuffleJobs.defineSummingJob(source, log);
             default -> throw new IllegalArgumentException("kind=" + kind + " is unknown");
         }
     }
@@ -172,6 +189,21 @@ public final class CheckedJob implements Job {
         shuffled.writeText("early", Row::formatLine);
         log.addProbe(shuffled.keyByLong(row -> row.id() / 3).getValues(), "reshuffled")
                 .writeText("final", Row::formatLine);
+    }
+
+    /** The sink can tell a record that was encoded as part of a piece from one that was not. */
+    private static void defineNanBits(Dataset<Row> rows, TaskLog log) {
+        SlowJobs.defineSlowMap(rows, log)
+                .named(SlowJobs.OPERATOR_NAME)
+                .map(
+                        Row.class,
+                        row -> {
+                            double nan = Double.longBitsToDouble(0xfff8L << 48 | row.id());
+                            return new Row(row.id(), row.key(), nan, row.payload());
+                        })
+                .writeText(
+                        "final",
+                        row -> row.formatLine() + "\t" + Double.doubleToRawLongBits(row.value()));
     }
 
     /** One partition and one part file exceed 64 MiB, so they need multipart uploads. */

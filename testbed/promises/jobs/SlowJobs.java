@@ -14,7 +14,7 @@ import promises.CheckedJob.Row;
  * its tasks, followed by an operator whose result depends on the order of records.
  */
 final class SlowJobs {
-    private static final String OPERATOR_NAME = "slow-function";
+    static final String OPERATOR_NAME = "slow-function";
     private static final long BATCH_BYTES = 32 << 10;
 
     private SlowJobs() {}
@@ -45,13 +45,8 @@ final class SlowJobs {
         Dataset<Row> rows = pipeline.readTsv(input, Row.class);
         Dataset<Row> slowRows =
                 switch (origin) {
-                    case "source" -> rows.map(Row.class, row -> delayRow(row, log));
-                    case "group" ->
-                            rows.keyByLong(Row::key)
-                                    .groupByKey(
-                                            Row.class,
-                                            (Long key, Iterable<Row> values, Emitter<Row> output) ->
-                                                    emitDelayedRows(values, output, log));
+                    case "source" -> defineSlowMap(rows, log);
+                    case "group" -> defineSlowGroups(rows, log);
                     case "join" ->
                             rows.keyByLong(Row::key)
                                     .join(
@@ -59,30 +54,47 @@ final class SlowJobs {
                                             Row.class,
                                             (left, right) ->
                                                     delayRow(left.withKey(right.id()), log));
-                    case "pipe" ->
-                            rows.pipe(
-                                            Command.create("number-lines")
-                                                    .withBatchBytes(BATCH_BYTES),
-                                            row -> formatRow(row, log))
-                                    .map(Row.class, line -> logRow(parseRow(line), log));
+                    case "pipe" -> defineSlowPipe(rows, log);
                     default ->
                             throw new IllegalArgumentException("origin=" + origin + " is unknown");
                 };
         return slowRows.named(OPERATOR_NAME);
     }
 
-    private static void emitDelayedRows(Iterable<Row> rows, Emitter<Row> output, TaskLog log) {
-        rows.forEach(row -> output.emit(delayRow(row, log)));
+    /** Is divided by ordinal. */
+    static Dataset<Row> defineSlowMap(Dataset<Row> rows, TaskLog log) {
+        return rows.map(Row.class, row -> delayRow(row, log));
     }
 
-    private static Row delayRow(Row row, TaskLog log) {
+    /** Is divided by key. */
+    static Dataset<Row> defineSlowGroups(Dataset<Row> rows, TaskLog log) {
+        return rows.keyByLong(Row::key)
+                .groupByKey(
+                        Row.class,
+                        (Long key, Iterable<Row> values, Emitter<Row> output) ->
+                                values.forEach(row -> output.emit(delayRow(row, log))));
+    }
+
+    /** Is divided by batch. */
+    static Dataset<Row> defineSlowPipe(Dataset<Row> rows, TaskLog log) {
+        return rows.pipe(
+                        Command.create("number-lines").withBatchBytes(BATCH_BYTES),
+                        row -> formatRow(row, log))
+                .map(Row.class, line -> logRow(parseRow(line), OPERATOR_NAME, log));
+    }
+
+    static Row delayRow(Row row, TaskLog log) {
+        return delayRow(row, OPERATOR_NAME, log);
+    }
+
+    static Row delayRow(Row row, String operatorName, TaskLog log) {
         LockSupport.parkNanos(log.getRowDelayMicros() * 1000);
-        return logRow(row, log);
+        return logRow(row, operatorName, log);
     }
 
-    private static Row logRow(Row row, TaskLog log) {
+    private static Row logRow(Row row, String operatorName, TaskLog log) {
         if (row.id() % 50 == 0) {
-            log.logStep(OPERATOR_NAME, 0, "row");
+            log.logStep(operatorName, 0, "row");
         }
         return row;
     }

@@ -72,7 +72,7 @@ final class TaskLog {
     /** Uses the monotonic clock, which injected clock steps do not affect. */
     private void appendLine(String operatorName, int partitionIndex, String step) {
         String line =
-                "%s %s %d %s %d\n"
+                "%s %s %s %s %s\n"
                         .formatted(tag, operatorName, partitionIndex, step, System.nanoTime());
         try {
             Files.writeString(
