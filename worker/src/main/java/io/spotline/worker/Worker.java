@@ -25,6 +25,7 @@ import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
+import io.spotline.worker.shuffle.PeerSettings;
 import io.spotline.worker.task.CommandDispatcher;
 import io.spotline.worker.task.JvmOwnership;
 import io.spotline.worker.task.LeakMonitor;
@@ -118,8 +119,8 @@ public final class Worker implements AutoCloseable {
         JarCache jars = new JarCache(directory);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
 
-        PeerClient.Settings peerSettings =
-                new PeerClient.Settings(
+        PeerSettings peerSettings =
+                new PeerSettings(
                         config.credentials(),
                         config.peerTimeout(),
                         config.slowPeerTimeout(),

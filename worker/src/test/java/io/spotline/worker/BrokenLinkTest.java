@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.worker.FaultyLinkProxy.Fault;
@@ -66,6 +67,23 @@ class BrokenLinkTest extends TestCluster {
                 leaseTask(reader, createSinkTask(1, 0, 1));
                 assertSameLines(awaitSinkLines(reader), LINES);
             }
+        }
+    }
+
+    @Test
+    void reportsTheTimeoutOfALinkThatAForwarderHasReplaced() throws Exception {
+        reader = startNode(config -> config.setLoopbackTlsEnabled(true));
+        connectReaderTo(forwarder, 1);
+        try (FaultyLinkProxy proxy = new FaultyLinkProxy(holder.getPeer(), Fault.SILENT, 1)) {
+            startFetch(proxy);
+            assertSameLines(awaitSinkLines(reader), LINES);
+
+            PeerUnreachable report;
+            do {
+                report = reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable();
+            } while (!report.getIsForwarded());
+            assertThat(report.getWorkerId()).isEqualTo(holder.getPeer().getWorkerId());
+            assertThat(report.getFollowsResponse()).isTrue();
         }
     }
 

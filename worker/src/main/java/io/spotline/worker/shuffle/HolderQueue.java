@@ -8,45 +8,48 @@ import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The slices that one peer is to deliver to one fetch. It encodes their requests and interprets the
- * responses, and is idle or has one request. Confined to the worker loop.
+ * responses. Confined to the worker loop.
  */
-final class HolderQueue implements ResponseHandler {
+final class HolderQueue {
     private static final Logger LOG = LoggerFactory.getLogger(HolderQueue.class);
     private static final int MAX_RELAY_POLL_COUNT = 64;
 
     private final FetchContext context;
     private final FetchProgress progress;
     private final SliceLoader loader;
-    private final RequestScheduler scheduler;
+
     private final Peer holder;
     private final boolean isRelay;
     private final Deque<InputSlice> queuedSlices = new ArrayDeque<>();
 
-    /** Whether the slices went to other holders, so that the pending response is ignored. */
-    private boolean isAbandoned;
-
-    long requestStartNanos;
+    /** A slice to request from {@code relay}; with {@code isPoll}, again and after a delay. */
+    record Redirection(InputSlice slice, Peer relay, boolean isPoll) {}
 
     HolderQueue(
             FetchContext context,
             FetchProgress progress,
             SliceLoader loader,
-            RequestScheduler scheduler,
             Peer holder,
             boolean isRelay) {
         this.context = context;
         this.progress = progress;
         this.loader = loader;
-        this.scheduler = scheduler;
+
         this.holder = holder;
         this.isRelay = isRelay;
+    }
+
+    Peer getHolder() {
+        return holder;
     }
 
     long getWorkerId() {
@@ -69,18 +72,15 @@ final class HolderQueue implements ResponseHandler {
         return queuedSlices.element().isOffered();
     }
 
-    void sendRequest(boolean isBroadcast) {
-        if (context.peers().isPeerLost(holder)) {
-            context.loop().postAction(this::handleFailure);
-            return;
-        }
+    /** Returns the request for the next slices. */
+    ReadRequest createRequest(boolean isBroadcast, int maxPayloadBytes) {
         ReadRequest.Builder request =
                 queuedSlices
                         .element()
                         .createRequestBuilder()
                         .setKind(isRelay ? ReadKind.READ_KIND_RELAYED : ReadKind.READ_KIND_BUCKETS)
                         .setPriority(progress.getPriority())
-                        .setMaxPayloadBytes(getMaxPayloadBytes());
+                        .setMaxPayloadBytes(maxPayloadBytes);
         for (InputSlice slice : queuedSlices) {
             PeerClient.addFile(request, slice.getId(), slice.getDigest());
             if (request.getDigestsCount() == ResponseEncoder.MAX_SLICE_COUNT) {
@@ -92,22 +92,12 @@ final class HolderQueue implements ResponseHandler {
             request.setRelayingReader(context.relay().getLocalPeer());
             queuedSlices.forEach(slice -> slice.createOffer(context.relay()));
         }
-        context.peers().sendRequest(holder, request.build(), this);
+        return request.build();
     }
 
-    // Responses in flight are outside the pool, so they scale with its budget.
-    private int getMaxPayloadBytes() {
-        return Math.clamp(
-                context.memory().getBudgetBytes() / (2 * RequestScheduler.MAX_REQUESTS_IN_FLIGHT),
-                ResponseEncoder.MIN_PAYLOAD_BYTES,
-                ResponseEncoder.MAX_PAYLOAD_BYTES);
-    }
-
-    @Override
-    public void handleResponse(ReadResponse response, ByteBuf payload) {
-        if (isAbandoned || progress.isFinished()) {
-            return;
-        }
+    /** Stores the slices of {@code response}, and returns those that relays are to deliver. */
+    List<Redirection> applyResponse(ReadResponse response, ByteBuf payload) {
+        List<Redirection> redirections = new ArrayList<>();
         Iterator<Peer> relays = response.getRelaysList().iterator();
         try {
             for (int index = 0; index < response.getSliceBytesCount(); index++) {
@@ -116,10 +106,10 @@ final class HolderQueue implements ResponseHandler {
                 slice.receivedBytes = index == 0 ? response.getStartOffset() : 0;
                 long sliceBytes = response.getSliceBytes(index);
                 if (sliceBytes == ResponseEncoder.REDIRECTED && !slice.wasRedirected) {
-                    scheduler.assignToRelay(slice, relays.next());
+                    redirections.add(new Redirection(slice, relays.next(), false));
                 } else if (sliceBytes == ResponseEncoder.PENDING
                         && slice.relayPollCount < MAX_RELAY_POLL_COUNT) {
-                    scheduler.pollRelayLater(slice, holder);
+                    redirections.add(new Redirection(slice, holder, true));
                 } else {
                     receiveSlice(slice, sliceBytes, payload);
                 }
@@ -127,8 +117,7 @@ final class HolderQueue implements ResponseHandler {
         } catch (IOException e) {
             progress.failFetch(e);
         }
-        scheduler.finishRequest(this);
-        progress.continueFetch();
+        return redirections;
     }
 
     private void receiveSlice(InputSlice slice, long sliceBytes, ByteBuf payload)
@@ -137,7 +126,7 @@ final class HolderQueue implements ResponseHandler {
             failSlice(slice);
             return;
         }
-        scheduler.recordSliceLength(sliceBytes);
+
         if (loader.appendChunk(slice, sliceBytes, payload)) {
             loader.verifySlice(slice, cause -> rejectSlice(slice, cause));
         } else {
@@ -164,34 +153,27 @@ final class HolderQueue implements ResponseHandler {
         progress.unassignSlice(slice);
     }
 
-    @Override
-    public void handleFailure() {
-        if (isAbandoned) {
-            return;
-        }
+    void failSlices() {
         queuedSlices.forEach(this::failSlice);
         queuedSlices.clear();
-        scheduler.finishRequest(this);
-        progress.continueFetch();
     }
 
     /**
-     * Abandons the pending request if every slice has a better holder. Otherwise the fetch needs
-     * this holder anyway, and only later fetches avoid it.
+     * Gives up the slices if each has a better holder. Otherwise the fetch needs this holder
+     * anyway, and only later fetches avoid it.
      */
-    void handleSlowResponse() {
-        context.peers().markPeerSlow(holder);
-        if (queuedSlices.stream().allMatch(progress::hasBetterHolder)) {
-            LOG.debug(
-                    "Peer {} is slow; reading {} slices from other holders",
-                    Identifiers.formatId(holder.getWorkerId()),
-                    queuedSlices.size());
-            isAbandoned = true;
-            for (InputSlice slice; (slice = queuedSlices.poll()) != null; ) {
-                slice.hasLeftSlowHolder = true;
-                progress.unassignSlice(slice);
-            }
-            scheduler.finishRequest(this);
+    boolean tryReleaseSlices() {
+        if (!queuedSlices.stream().allMatch(progress::hasBetterHolder)) {
+            return false;
         }
+        LOG.debug(
+                "Peer {} is slow; reading {} slices from other holders",
+                Identifiers.formatId(holder.getWorkerId()),
+                queuedSlices.size());
+        for (InputSlice slice; (slice = queuedSlices.poll()) != null; ) {
+            slice.hasLeftSlowHolder = true;
+            progress.unassignSlice(slice);
+        }
+        return true;
     }
 }

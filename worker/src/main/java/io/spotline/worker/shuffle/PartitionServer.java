@@ -62,7 +62,6 @@ public final class PartitionServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        DelayedAcks.enableDelayedAcks(channel);
                         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                         if (channel instanceof EpollSocketChannel socket) {
                             socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);

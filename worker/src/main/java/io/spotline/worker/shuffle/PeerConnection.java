@@ -32,7 +32,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private boolean isAuthenticated;
     private boolean isClosed;
     private boolean isFlushQueued;
-    private boolean isSlow;
+    private boolean hasReceived;
+
+    /** Whether the current read has completed a response, and so belongs to no pending one. */
+    private boolean hasFrameEnded;
+
     private int silentTickCount;
 
     private record Call(ReadRequest request, ResponseHandler handler) {}
@@ -56,7 +60,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (target == null) {
             return;
         }
-        DelayedAcks.enableDelayedAcks(target);
         target.write(MessageCodec.encodeMessage(target.alloc(), request), target.voidPromise());
         if (!isFlushQueued) {
             isFlushQueued = true;
@@ -73,17 +76,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         return !calls.isEmpty();
     }
 
-    void markSlow() {
-        isSlow = hasPendingCalls();
-    }
-
-    /** Returns whether calls have been pending ever since {@link #markSlow}. */
-    boolean isSlow() {
-        return isSlow;
+    /** Returns whether part of a response or a handshake has arrived since the previous call. */
+    boolean pollReception() {
+        boolean hadReceived = hasReceived;
+        hasReceived = false;
+        return hadReceived;
     }
 
     boolean isResponsive() {
-        return isAuthenticated && !isSlow && silentTickCount <= 1;
+        return isAuthenticated && silentTickCount <= 1;
     }
 
     boolean isClosed() {
@@ -128,6 +129,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         silentTickCount = 0;
+        hasReceived = !hasFrameEnded;
+        hasFrameEnded = false;
     }
 
     @Override
@@ -150,7 +153,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                 validateResponse(call.request(), response, payload.readableBytes());
             }
             calls.remove(response.getCallId());
-            isSlow &= hasPendingCalls();
+            hasFrameEnded = true;
+
             loop.runGuarded(
                     response.getForwardFailed()
                             ? call.handler()::handleFailure

@@ -3,8 +3,12 @@ package io.spotline.worker.shuffle;
 import io.netty.buffer.ByteBuf;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.PeerUnreachable;
+import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,47 +27,59 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends each request to its holder directly or, while that link is broken or slow, through a third
- * worker, the forwarder. After a failure the next request takes another path. During a stall the
- * oldest request is also sent through a forwarder, and the first response decides the route, so a
- * holder that is slow itself keeps its direct link. A forwarded route that stalls is given up.
- * Confined to the worker loop.
+ * worker, the forwarder. The handlers of a slow link may use another holder. If the link stalls, a
+ * request that is still needed is also sent on another route, and the first response decides the
+ * route, so a holder that is slow itself keeps its direct link. After a failure the next request
+ * takes another route. Failures are reported to the leader. Confined to the worker loop.
  */
 final class RequestRouter {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
     private static final Duration ROUTE_LIFETIME = Duration.ofSeconds(30);
-
-    /** A link stalls after this many ticks plus SLOWDOWN_FACTOR times the mean response time. */
-    private static final int MIN_STALL_TICK_COUNT = 5;
-
-    private static final int SLOWDOWN_FACTOR = 4;
-    private static final int MAX_HEDGES_PER_TICK = 2;
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FAILURE_LIFETIME = Duration.ofSeconds(10);
     private static final int FORWARDERS_PER_DIRECT_ATTEMPT = 3;
-    private static final double RESPONSE_TIME_WEIGHT = 1.0 / 32;
+
+    /** A tick starts one hedge, and this many more for each that has just answered first. */
+    private static final int HEDGES_PER_SUCCESSFUL_HEDGE = 3;
 
     private final WorkerLoop loop;
-    private final PeerClient client;
-    private final Duration tickInterval;
+    private final EventSink events;
+    private final ConnectionPool connections;
+    private final Duration slowPeerTimeout;
     private final int forwardTimeoutMillis;
+    private final SlowPeerDetector detector = new SlowPeerDetector();
     private final Map<Long, Link> linksByWorkerId = new HashMap<>();
+
+    /** The links that have had calls since the last tick. */
+    private final Set<Link> activeLinks = new LinkedHashSet<>();
+
     private List<Peer> namedForwarders = List.of();
-    private double meanResponseNanos;
+    private long forwarderRequestNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
+    private int successfulHedgeCount;
     private boolean isTickScheduled;
 
     private static final class Link {
         final Peer holder;
         final SequencedSet<Call> calls = new LinkedHashSet<>();
+        final SlowPeerDetector.Wait wait = new SlowPeerDetector.Wait();
 
         /** Null while requests are sent directly. */
         @Nullable Peer forwarder;
 
         long routeStartNanos;
 
+        /** Whether the previous route had delivered no bytes when it was left. */
+        boolean wasSilent;
+
+        /** Whether calls have been pending ever since the link was found slow. */
+        boolean isSlow;
+
         /** The paths that have failed since the last response. */
         int failedPathCount;
 
-        boolean hasUnreportedResponse;
-        int stalledTickCount;
         int hedgeCount;
+        boolean hasUnreportedResponse;
+        long reportNanos = System.nanoTime() - FAILURE_LIFETIME.toNanos();
 
         Link(Peer holder) {
             this.holder = holder;
@@ -71,62 +88,95 @@ final class RequestRouter {
         void setRoute(@Nullable Peer newForwarder) {
             forwarder = newForwarder;
             routeStartNanos = System.nanoTime();
-            stalledTickCount = 0;
+            wasSilent = wait.isSilent();
+            wait.restartWait();
             hedgeCount = 0;
         }
 
+        boolean removeCall(Call call) {
+            boolean wasPending = calls.remove(call);
+            isSlow &= !calls.isEmpty();
+            return wasPending;
+        }
+
+        boolean isForwarded() {
+            return forwarder != null && !hasElapsed(routeStartNanos, ROUTE_LIFETIME);
+        }
+
+        boolean hasFailed() {
+            return !hasElapsed(reportNanos, FAILURE_LIFETIME);
+        }
+
         boolean isHealthy() {
-            return forwarder == null && failedPathCount == 0 && hedgeCount == 0;
+            return !isSlow && !isForwarded() && failedPathCount == 0;
         }
     }
 
     private static final class Call {
+        final Peer holder;
         final ReadRequest request;
         final ResponseHandler handler;
 
         /** Only the failure of this path fails the call; that of a hedge does not. */
         @Nullable Path decidingPath;
 
-        Call(ReadRequest request, ResponseHandler handler) {
+        /** Whether the handler has turned to another holder. */
+        boolean isAbandoned;
+
+        Call(Peer holder, ReadRequest request, ResponseHandler handler) {
+            this.holder = holder;
             this.request = request;
             this.handler = handler;
         }
     }
 
-    RequestRouter(WorkerLoop loop, PeerClient client, PeerClient.Settings settings) {
+    RequestRouter(
+            WorkerLoop loop,
+            EventSink events,
+            ConnectionPool connections,
+            Duration peerTimeout,
+            Duration slowPeerTimeout) {
         this.loop = loop;
-        this.client = client;
-        tickInterval = settings.slowPeerTimeout();
+        this.events = events;
+        this.connections = connections;
+        this.slowPeerTimeout = slowPeerTimeout;
         // The forwarder must answer before this worker takes it for unreachable.
-        forwardTimeoutMillis =
-                Math.clamp(settings.peerTimeout().toMillis() / 2, 1, Integer.MAX_VALUE);
+        forwardTimeoutMillis = Math.clamp(peerTimeout.toMillis() / 2, 1, Integer.MAX_VALUE);
+    }
+
+    private static boolean hasElapsed(long startNanos, Duration duration) {
+        return System.nanoTime() - startNanos >= duration.toNanos();
     }
 
     /** Calls {@code handler} later, never from this method. */
     void sendRequest(Peer holder, ReadRequest request, ResponseHandler handler) {
         Link link = linksByWorkerId.computeIfAbsent(holder.getWorkerId(), _ -> new Link(holder));
         if (link.forwarder != null
-                && (client.isPeerLost(link.forwarder)
-                        || System.nanoTime() - link.routeStartNanos > ROUTE_LIFETIME.toNanos())) {
+                && (connections.isPeerLost(link.forwarder) || !link.isForwarded())) {
             link.setRoute(null);
         }
-        Call call = new Call(request, handler);
+        if (link.calls.isEmpty()) {
+            link.wait.restartWait();
+            link.hedgeCount = 0;
+        }
+        Call call = new Call(holder, request, handler);
         link.calls.add(call);
-        call.decidingPath = startPath(link, call, holder, link.forwarder);
+        call.decidingPath = startPath(link, call, link.forwarder);
+        activeLinks.add(link);
         scheduleTick();
     }
 
-    private Path startPath(Link link, Call call, Peer holder, @Nullable Peer forwarder) {
-        Path path = new Path(link, call, holder, forwarder);
+    private Path startPath(Link link, Call call, @Nullable Peer forwarder) {
+        Path path = new Path(link, call, forwarder);
         if (forwarder == null) {
-            client.sendDirectRequest(holder, call.request, path);
+            connections.sendRequest(call.holder, call.request, path);
         } else {
             ReadRequest request =
                     call.request.toBuilder()
-                            .setForwardTarget(holder)
+                            .setForwardTarget(call.holder)
                             .setForwardTimeoutMillis(forwardTimeoutMillis)
                             .build();
-            client.sendDirectRequest(forwarder, request, path);
+            connections.sendRequest(forwarder, request, path);
         }
         return path;
     }
@@ -135,85 +185,103 @@ final class RequestRouter {
     private final class Path implements ResponseHandler {
         private final Link link;
         private final Call call;
-        private final Peer holder;
         private final @Nullable Peer forwarder;
-        private final long startNanos = System.nanoTime();
 
-        Path(Link link, Call call, Peer holder, @Nullable Peer forwarder) {
+        Path(Link link, Call call, @Nullable Peer forwarder) {
             this.link = link;
             this.call = call;
-            this.holder = holder;
             this.forwarder = forwarder;
         }
 
         @Override
         public void handleResponse(ReadResponse response, ByteBuf payload) {
-            long nowNanos = System.nanoTime();
-            if (!link.calls.remove(call)) {
-                // Both paths answered at about the same time, so the holder itself had paused.
-                if (forwarder == null && nowNanos - link.routeStartNanos < tickInterval.toNanos()) {
-                    link.setRoute(null);
-                }
+            // Either the direct link was only delayed, or the holder itself had paused.
+            if (forwarder == null
+                    && link.forwarder != null
+                    && (link.wasSilent || !hasElapsed(link.routeStartNanos, slowPeerTimeout))) {
+                link.setRoute(null);
+            }
+            if (!link.removeCall(call)) {
                 return;
             }
-            link.failedPathCount = 0;
             link.hasUnreportedResponse = true;
-            link.stalledTickCount = 0;
-            link.hedgeCount = 0;
-            if (forwarder == null) {
-                meanResponseNanos +=
-                        RESPONSE_TIME_WEIGHT * (nowNanos - startNanos - meanResponseNanos);
-            } else if (call.decidingPath != this && link.forwarder == null) {
-                LOG.info(
-                        "The link to peer {} stalls; reading through {}",
-                        Identifiers.formatId(holder.getWorkerId()),
-                        Identifiers.formatId(forwarder.getWorkerId()));
+            if (link.failedPathCount > 0 && forwarder != null) {
+                sendReport(link, true);
+            }
+            link.failedPathCount = 0;
+            if (call.decidingPath != this && !Objects.equals(forwarder, link.forwarder)) {
+                successfulHedgeCount++;
                 moveCalls(link, forwarder);
             }
+            link.hedgeCount = 0;
+            detector.recordResponse(link.wait);
             call.handler.handleResponse(response, payload);
         }
 
         @Override
         public void handleFailure() {
-            if (call.decidingPath != this || !link.calls.remove(call)) {
-                return;
-            }
-            if (Objects.equals(forwarder, link.forwarder) && !client.isPeerLost(holder)) {
-                boolean isDirectNext =
-                        ++link.failedPathCount % (FORWARDERS_PER_DIRECT_ATTEMPT + 1) == 0;
-                link.setRoute(isDirectNext ? null : selectForwarder(link));
-                if (client.reportUnreachablePeer(holder, link.hasUnreportedResponse)) {
-                    link.hasUnreportedResponse = false;
+            boolean endsCall = call.decidingPath == this && link.removeCall(call);
+            boolean endsRoute = endsCall && Objects.equals(forwarder, link.forwarder);
+            if (!connections.isPeerLost(link.holder)) {
+                if (endsRoute) {
+                    boolean isDirectNext =
+                            ++link.failedPathCount % (FORWARDERS_PER_DIRECT_ATTEMPT + 1) == 0;
+                    link.setRoute(isDirectNext ? null : selectForwarder(link));
+                }
+                if ((endsRoute || forwarder == null)
+                        && hasElapsed(link.reportNanos, REPORT_INTERVAL)) {
+                    sendReport(link, link.forwarder != null && link.failedPathCount == 0);
                 }
             }
-            call.handler.handleFailure();
+            if (endsCall) {
+                call.handler.handleFailure();
+            }
         }
+    }
+
+    private void sendReport(Link link, boolean isForwarded) {
+        link.reportNanos = System.nanoTime();
+        events.reportEvent(
+                WorkerEvent.newBuilder()
+                        .setPeerUnreachable(
+                                PeerUnreachable.newBuilder()
+                                        .setWorkerId(link.holder.getWorkerId())
+                                        .setFollowsResponse(
+                                                link.hasUnreportedResponse || isForwarded)
+                                        .setIsForwarded(isForwarded)));
+        link.hasUnreportedResponse = false;
     }
 
     private void moveCalls(Link link, @Nullable Peer forwarder) {
+        if (link.forwarder == null && forwarder != null) {
+            LOG.info(
+                    "The link to peer {} stalls; reading through {}",
+                    Identifiers.formatId(link.holder.getWorkerId()),
+                    Identifiers.formatId(forwarder.getWorkerId()));
+        }
         link.setRoute(forwarder);
         for (Call call : link.calls) {
-            call.decidingPath = startPath(link, call, getHolder(call), forwarder);
+            if (!call.isAbandoned) {
+                call.decidingPath = startPath(link, call, forwarder);
+            }
         }
-    }
-
-    private static Peer getHolder(Call call) {
-        return Objects.requireNonNull(call.decidingPath).holder;
     }
 
     /** Prefers peers with a working connection, and asks the leader for more if those are few. */
     private @Nullable Peer selectForwarder(Link brokenLink) {
         List<Peer> candidates = new ArrayList<>();
         for (Link link : linksByWorkerId.values()) {
-            if (link != brokenLink && link.isHealthy() && client.isPeerResponsive(link.holder)) {
+            if (link != brokenLink
+                    && link.isHealthy()
+                    && connections.isPeerResponsive(link.holder)) {
                 candidates.add(link.holder);
             }
         }
         if (candidates.size() < FORWARDERS_PER_DIRECT_ATTEMPT) {
-            client.requestForwarders();
+            requestForwarders();
             namedForwarders.stream()
                     .filter(peer -> peer.getWorkerId() != brokenLink.holder.getWorkerId())
-                    .filter(peer -> isLinkHealthy(peer) && !client.isPeerLost(peer))
+                    .filter(peer -> !isSuspect(peer) && !connections.isPeerLost(peer))
                     .forEach(candidates::add);
         }
         if (candidates.stream().anyMatch(peer -> !peer.equals(brokenLink.forwarder))) {
@@ -224,21 +292,32 @@ final class RequestRouter {
                 : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
     }
 
+    private void requestForwarders() {
+        if (hasElapsed(forwarderRequestNanos, REPORT_INTERVAL)) {
+            forwarderRequestNanos = System.nanoTime();
+            events.reportEvent(WorkerEvent.newBuilder().setNeedsForwarders(true));
+        }
+    }
+
     void setNamedForwarders(List<Peer> peers) {
         namedForwarders = peers;
     }
 
-    private boolean isLinkHealthy(Peer peer) {
+    /** Returns whether the link to {@code peer} is slow or forwarded, or has failed recently. */
+    boolean isSuspect(Peer peer) {
         Link link = linksByWorkerId.get(peer.getWorkerId());
-        return link == null || link.isHealthy();
+        return link != null && (link.isSlow || link.isForwarded() || link.hasFailed());
+    }
+
+    boolean hasFailed(Peer peer) {
+        Link link = linksByWorkerId.get(peer.getWorkerId());
+        return link != null && link.hasFailed();
     }
 
     /** Returns whether the next request to {@code peer} would pass through a forwarder. */
     boolean isForwarded(Peer peer) {
         Link link = linksByWorkerId.get(peer.getWorkerId());
-        return link != null
-                && link.forwarder != null
-                && System.nanoTime() - link.routeStartNanos <= ROUTE_LIFETIME.toNanos();
+        return link != null && link.isForwarded();
     }
 
     /** Fails the calls to a lost worker, on whichever path they are. */
@@ -256,40 +335,73 @@ final class RequestRouter {
     }
 
     private void scheduleTick() {
-        if (!isTickScheduled) {
+        if (!isTickScheduled && !activeLinks.isEmpty()) {
             isTickScheduled = true;
-            loop.scheduleAction(tickInterval, this::hedgeStalledLinks);
+            loop.scheduleAction(
+                    SlowPeerDetector.getTickInterval(slowPeerTimeout), this::handleTick);
         }
     }
 
-    // Counting ticks instead of reading a clock keeps a local pause from stalling every link.
-    private void hedgeStalledLinks() {
+    private void handleTick() {
         isTickScheduled = false;
-        double stallTickCount =
-                MIN_STALL_TICK_COUNT + SLOWDOWN_FACTOR * meanResponseNanos / tickInterval.toNanos();
-        List<Link> stalledLinks = new ArrayList<>();
-        for (Link link : linksByWorkerId.values()) {
-            if (!link.calls.isEmpty()) {
-                scheduleTick();
-                link.stalledTickCount++;
-                if (link.forwarder != null && link.stalledTickCount > 2 * stallTickCount) {
-                    moveCalls(link, null);
-                } else if (link.forwarder == null
-                        && link.stalledTickCount > Math.scalb(stallTickCount, link.hedgeCount)) {
-                    stalledLinks.add(link);
-                }
+        activeLinks.removeIf(link -> link.calls.isEmpty());
+        scheduleTick();
+        for (Link link : activeLinks) {
+            link.wait.isReceiving =
+                    link.forwarder == null && connections.pollReception(link.holder);
+            link.wait.hasOnlyCopies =
+                    link.calls.stream()
+                            .allMatch(
+                                    call ->
+                                            call.request.getPriority()
+                                                    == ReadPriority.READ_PRIORITY_COPY);
+        }
+        detector.countTick(activeLinks.stream().map(link -> link.wait).toList());
+        List<Link> slowLinks = new ArrayList<>(activeLinks);
+        slowLinks.removeIf(link -> !link.wait.isSlow());
+        // No handler may turn to a holder that is found slow in the same tick.
+        slowLinks.forEach(link -> link.isSlow = true);
+        Collections.shuffle(slowLinks);
+        int hedgeBudget = 1 + HEDGES_PER_SUCCESSFUL_HEDGE * successfulHedgeCount;
+        successfulHedgeCount = 0;
+        for (Link link : slowLinks) {
+            Call neededCall = notifyHandlers(link);
+            if (neededCall != null && namedForwarders.isEmpty()) {
+                requestForwarders();
+            }
+            if (neededCall != null
+                    && hedgeBudget > 0
+                    && link.wait.isStalled(link.hedgeCount)
+                    && hedgeCall(link, neededCall)) {
+                hedgeBudget--;
             }
         }
-        Collections.shuffle(stalledLinks);
-        stalledLinks.stream().limit(MAX_HEDGES_PER_TICK).forEach(this::hedgeOldestCall);
     }
 
-    private void hedgeOldestCall(Link link) {
-        Peer forwarder = selectForwarder(link);
-        if (forwarder != null) {
-            link.hedgeCount++;
-            Call call = link.calls.getFirst();
-            startPath(link, call, getHolder(call), forwarder);
+    /** Returns the oldest call whose handler has no other holder. */
+    private static @Nullable Call notifyHandlers(Link slowLink) {
+        Call neededCall = null;
+        for (Call call : List.copyOf(slowLink.calls).reversed()) {
+            call.isAbandoned = call.isAbandoned || call.handler.tryAbandonRequest();
+            neededCall = call.isAbandoned ? neededCall : call;
         }
+        return neededCall;
+    }
+
+    /**
+     * Returns false if there is no other route. A forwarded link soon returns to the direct one.
+     */
+    private boolean hedgeCall(Link link, Call call) {
+        Peer forwarder = selectForwarder(link);
+        boolean hasOtherForwarder = forwarder != null && !forwarder.equals(link.forwarder);
+        if (link.forwarder != null && (link.hedgeCount > 0 || !hasOtherForwarder)) {
+            moveCalls(link, null);
+        } else if (hasOtherForwarder) {
+            link.hedgeCount++;
+            startPath(link, call, forwarder);
+        } else {
+            return false;
+        }
+        return true;
     }
 }

@@ -1,6 +1,8 @@
 package io.spotline.worker.shuffle;
 
+import io.netty.buffer.ByteBuf;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.ReadResponse;
 import io.spotline.protocol.message.SlowFetch;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,7 +12,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * flight, and when it stops waiting for a slow holder. Confined to the worker loop.
  */
 final class RequestScheduler {
-    static final int MAX_REQUESTS_IN_FLIGHT = 64;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 64;
 
     /**
      * A reader that asked all holders at once would have the same depth in each holder's tree, and
@@ -47,8 +48,6 @@ final class RequestScheduler {
     /** Idle queues whose slices other readers may be waiting for. They ignore the request limit. */
     private final Deque<HolderQueue> offeredQueues = new ArrayDeque<>();
 
-    private final SlowHolderDetector slowHolders = new SlowHolderDetector();
-    private boolean isTickScheduled;
     private int requestLimit;
     private int requestsInFlight;
     private int scheduledPollCount;
@@ -67,25 +66,25 @@ final class RequestScheduler {
     void assignToHolder(InputSlice slice, Peer holder) {
         HolderQueue queue = queuesByWorkerId.get(holder.getWorkerId());
         if (queue == null) {
-            queue = new HolderQueue(context, progress, loader, this, holder, false);
+            queue = new HolderQueue(context, progress, loader, holder, false);
             queuesByWorkerId.put(holder.getWorkerId(), queue);
             newQueues.add(queue);
         }
         queue.addSlice(slice);
     }
 
-    void assignToRelay(InputSlice slice, Peer relay) {
+    private void assignToRelay(InputSlice slice, Peer relay) {
         slice.wasRedirected = true;
         HolderQueue queue = relayQueuesByWorkerId.get(relay.getWorkerId());
         if (queue == null) {
-            queue = new HolderQueue(context, progress, loader, this, relay, true);
+            queue = new HolderQueue(context, progress, loader, relay, true);
             relayQueuesByWorkerId.put(relay.getWorkerId(), queue);
             offeredQueues.add(queue);
         }
         queue.addSlice(slice);
     }
 
-    void pollRelayLater(InputSlice slice, Peer relay) {
+    private void pollRelayLater(InputSlice slice, Peer relay) {
         scheduledPollCount++;
         context.loop()
                 .scheduleAction(
@@ -134,62 +133,99 @@ final class RequestScheduler {
 
     private void sendRequest(HolderQueue queue) {
         requestsInFlight++;
-        queue.requestStartNanos = System.nanoTime();
-        queue.sendRequest(isBroadcast);
-        // A broadcast reader that changed holders would be in two relay trees, and could wait for
-        // a relay that waits for it.
-        if (!isBroadcast) {
-            slowHolders.startRequest(queue.getWorkerId());
-            scheduleTick();
+        Request request = new Request(queue);
+        if (context.peers().isPeerLost(queue.getHolder())) {
+            context.loop().postAction(request::handleFailure);
+        } else {
+            context.peers()
+                    .sendRequest(
+                            queue.getHolder(),
+                            queue.createRequest(isBroadcast, getMaxPayloadBytes()),
+                            request);
         }
     }
 
-    private void scheduleTick() {
-        if (!isTickScheduled && slowHolders.hasPendingRequests()) {
-            isTickScheduled = true;
-            context.loop()
-                    .scheduleAction(
-                            SlowHolderDetector.getTickInterval(
-                                    context.peers().getSlowPeerTimeout()),
-                            this::replaceSlowHolders);
+    // Responses in flight are outside the pool, so they scale with its budget.
+    private int getMaxPayloadBytes() {
+        return Math.clamp(
+                context.memory().getBudgetBytes() / (2 * MAX_REQUESTS_IN_FLIGHT),
+                ResponseEncoder.MIN_PAYLOAD_BYTES,
+                ResponseEncoder.MAX_PAYLOAD_BYTES);
+    }
+
+    /** The only pending request of a queue. */
+    private final class Request implements ResponseHandler {
+        private final HolderQueue queue;
+        private final long startNanos = System.nanoTime();
+
+        /** Whether the slices went to other holders, so that the outcome is ignored. */
+        private boolean isAbandoned;
+
+        Request(HolderQueue queue) {
+            this.queue = queue;
+        }
+
+        @Override
+        public void handleResponse(ReadResponse response, ByteBuf payload) {
+            if (isAbandoned || progress.isFinished()) {
+                return;
+            }
+            for (HolderQueue.Redirection redirection : queue.applyResponse(response, payload)) {
+                if (redirection.isPoll()) {
+                    pollRelayLater(redirection.slice(), redirection.relay());
+                } else {
+                    assignToRelay(redirection.slice(), redirection.relay());
+                }
+            }
+            if (isBroadcast) {
+                response.getSliceBytesList().forEach(RequestScheduler.this::adaptRequestLimit);
+            }
+            finishRequest(queue, startNanos);
+        }
+
+        @Override
+        public void handleFailure() {
+            if (!isAbandoned) {
+                queue.failSlices();
+                finishRequest(queue, startNanos);
+            }
+        }
+
+        @Override
+        public boolean tryAbandonRequest() {
+            // A broadcast reader that changed holders would be in two relay trees, and could wait
+            // for a relay that waits for it.
+            if (!progress.isFinished() && !isBroadcast && queue.tryReleaseSlices()) {
+                isAbandoned = true;
+                finishRequest(queue, startNanos);
+            }
+            return isAbandoned || progress.isFinished();
         }
     }
 
-    private void replaceSlowHolders() {
-        isTickScheduled = false;
-        if (progress.isFinished()) {
-            return;
-        }
-        slowHolders.countTick();
-        for (long workerId : slowHolders.findSlowWorkerIds()) {
-            Objects.requireNonNull(queuesByWorkerId.get(workerId)).handleSlowResponse();
-        }
-        scheduleTick();
-        progress.continueFetch();
-    }
-
-    /** Adapts the request limit to the length of a slice that a peer is delivering. */
-    void recordSliceLength(long sliceBytes) {
-        if (sliceBytes < BroadcastRelay.MIN_RELAYED_BYTES) {
+    /** Raises the request limit for a slice that is too small to be relayed. */
+    private void adaptRequestLimit(long sliceBytes) {
+        if (sliceBytes >= 0 && sliceBytes < BroadcastRelay.MIN_RELAYED_BYTES) {
             requestLimit = Math.min(MAX_REQUESTS_IN_FLIGHT, requestLimit + 2);
         }
     }
 
     /** Counts the end of the request of {@code queue}, which is dropped if it is empty. */
-    void finishRequest(HolderQueue queue) {
+    private void finishRequest(HolderQueue queue, long startNanos) {
         requestsInFlight--;
-        long requestNanos = System.nanoTime() - queue.requestStartNanos;
+        long requestNanos = System.nanoTime() - startNanos;
         if (requestNanos > longestRequestNanos) {
             longestRequestNanos = requestNanos;
             longestRequestHolderId = queue.getWorkerId();
         }
-        slowHolders.finishRequest(queue.getWorkerId());
+
         if (queue.getSliceCount() == 0) {
             (queue.isRelay() ? relayQueuesByWorkerId : queuesByWorkerId)
                     .remove(queue.getWorkerId());
         } else {
             markIdle(queue);
         }
+        progress.continueFetch();
     }
 
     SlowFetch getLongestRequest() {

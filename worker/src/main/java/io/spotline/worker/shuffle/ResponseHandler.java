@@ -13,4 +13,12 @@ interface ResponseHandler {
 
     /** The peer refused or closed the connection, stayed silent, or was announced as lost. */
     void handleFailure();
+
+    /**
+     * Called repeatedly while the peer is slow, until it returns true: the handler has then turned
+     * to another holder, and the request is not repeated on another route.
+     */
+    default boolean tryAbandonRequest() {
+        return false;
+    }
 }

@@ -51,7 +51,7 @@ public final class TrafficLimiter {
     public TrafficLimiter(WorkerLoop loop, LongSupplier clockNanos) {
         this.loop = loop;
         this.clockNanos = clockNanos;
-        // A fetch limits its own requests, because its detection of slow holders times them.
+        // A fetch limits its own requests.
         addLane(ReadPriority.READ_PRIORITY_REBUILD, Direction.INBOUND, UNLIMITED, UNLIMITED);
         addLane(ReadPriority.READ_PRIORITY_REBUILD, Direction.OUTBOUND, UNLIMITED, UNLIMITED);
         addLane(ReadPriority.READ_PRIORITY_TASK, Direction.INBOUND, UNLIMITED, UNLIMITED);

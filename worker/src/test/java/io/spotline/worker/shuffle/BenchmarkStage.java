@@ -43,8 +43,8 @@ final class BenchmarkStage implements AutoCloseable {
                 new WorkerLoop(transport.getEventLoops().next(), Throwable::printStackTrace);
         DataDirectory directory = new DataDirectory(root, 1);
         PartitionStore holder = new PartitionStore(loop, _ -> {}, directory, Long.MAX_VALUE);
-        PeerClient.Settings settings =
-                new PeerClient.Settings(
+        PeerSettings settings =
+                new PeerSettings(
                         credentials, Duration.ofMinutes(1), Duration.ofMinutes(1), usesTls);
         PeerClient peers = new PeerClient(loop, _ -> {}, transport, settings);
         int port =
