@@ -32,6 +32,7 @@ public final class FleetSizer {
     private @Nullable InputPhase inputPhase;
     private double slotsPerWorker = 1;
     private int usableWorkerCount;
+    private int retainedDemand;
     private double firstUpdateSeconds;
     private double nextUpdateSeconds;
 
@@ -106,10 +107,15 @@ public final class FleetSizer {
         }
         List<StageRun> readingStages = new ArrayList<>();
         int demand = computeDemand(nowSeconds, readingStages);
-        if (demand >= usableWorkerCount || nowSeconds >= decreaseSeconds) {
-            usableWorkerCount = demand;
+        if (demand >= retainedDemand || nowSeconds >= decreaseSeconds) {
+            retainedDemand = demand;
             decreaseSeconds = nowSeconds + startupSeconds;
         }
+        // Without a job, the earlier demand keeps the workers that exist, but requests no others.
+        usableWorkerCount =
+                jobsById.isEmpty()
+                        ? Math.clamp(countActiveWorkers(), demand, retainedDemand)
+                        : retainedDemand;
         // A new leader has not yet seen the demand that its workers were kept for.
         if (config.autoscaling().isEnabled() && nowSeconds >= firstUpdateSeconds + startupSeconds) {
             retirement.adjustRetirements(usableWorkerCount);
@@ -168,6 +174,10 @@ public final class FleetSizer {
                 limitCount((long) readingCount + countWorkers(otherTaskCount)));
     }
 
+    private int countActiveWorkers() {
+        return fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+    }
+
     private int countWorkers(long taskCount) {
         return limitCount((long) Math.ceil(taskCount / slotsPerWorker));
     }
@@ -199,9 +209,8 @@ public final class FleetSizer {
                             isInherited ? fleet.getWorkerCount() : Integer.MAX_VALUE);
         }
         int previousCount = Math.min(inputPhase.getWorkerLimit(), fullCount);
-        int activeCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
         InputPhase.LimitChange change =
-                inputPhase.updateLimit(nowSeconds, stages, activeCount, fullCount);
+                inputPhase.updateLimit(nowSeconds, stages, countActiveWorkers(), fullCount);
         int count = Math.min(inputPhase.getWorkerLimit(), fullCount);
         boolean isFleetReduced = config.autoscaling().isEnabled() && count < fullCount;
         for (StageRun stage : stages) {

@@ -244,6 +244,10 @@ final class ScriptedCluster {
         return scheduler.listAttempts(JOB_ID, startMicros, nowMicros);
     }
 
+    int getUsableWorkerCount() {
+        return scheduler.getUsableWorkerCount();
+    }
+
     JobReport createReport() {
         return scheduler.createJobReport(JOB_ID, nowMicros).orElseThrow();
     }
