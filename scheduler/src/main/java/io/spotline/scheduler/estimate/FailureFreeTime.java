@@ -1,6 +1,8 @@
 package io.spotline.scheduler.estimate;
 
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.TimeBreakdown;
 import io.spotline.protocol.message.TimelineSample;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.StageRun;
@@ -8,58 +10,108 @@ import java.util.List;
 
 /** Estimates what a job would have been billed without failures and without copies. */
 public final class FailureFreeTime {
-    /** Slots idle for about this fraction of a mean task at the end of a stage. */
-    private static final double TAIL_TASK_FRACTION = 0.7;
+    /** Slots idle for about this fraction of a mean task at the end of an undivided stage. */
+    private static final double TAIL_TASK_FRACTION = 0.6;
+
+    private static final double MIN_SECONDS = 1e-6;
+    private static final double MIN_PRESENT_FRACTION = 1e-3;
 
     private FailureFreeTime() {}
 
     /**
-     * Returns that bill as a fraction of the worker time so far. After a revocation, a stage counts
-     * with the time that its useful work needs, so waits for rebuilds are not part of it.
+     * Returns that bill as a fraction of the worker time so far. It is the slot time of the
+     * accepted work, plus the idle time that this work would have left.
      */
     public static double estimateBilledFraction(
             JobRun job, double copySecondsPerByte, long nowMicros) {
         JobReport.Builder counters = job.counters;
-        double elapsedSeconds = job.getElapsedSeconds(nowMicros);
-        double slotSeconds = counters.getBilledSlotSeconds();
-        if (slotSeconds == 0 || job.usefulMicros == 0) {
+        double billedSeconds = counters.getBilledSlotSeconds();
+        if (billedSeconds == 0 || job.usefulMicros == 0) {
             return 1;
         }
         // Copies take their CPU time evenly from busy and from idle slots.
         double speedFactor =
-                1 - Math.min(0.5, counters.getCopiedBytes() * copySecondsPerByte / slotSeconds);
+                1 - Math.min(0.5, counters.getCopiedBytes() * copySecondsPerByte / billedSeconds);
         if (counters.getRevocationCount() + counters.getRebuiltPartitionCount() == 0) {
             return speedFactor;
         }
-        double slotsPerWorker = slotSeconds / counters.getBilledWorkerSeconds();
-        double slotCount =
+        TimeBreakdown times = counters.getBreakdown().getTimes();
+        double usefulSeconds =
+                job.updateComputeSeconds(nowMicros) - counters.getRecomputedSeconds();
+        double fullFleetSeconds = billedSeconds / computePresentFraction(times);
+        // Rebuilds, discarded attempts and waits for lost inputs take their part of the idle time.
+        double occupiedSeconds =
+                times.getComputingSeconds()
+                        + times.getRebuildingSeconds()
+                        + times.getOtherWorkSeconds()
+                        + times.getLostInputSeconds();
+        double usefulSlotCount = usefulSeconds / Math.max(MIN_SECONDS, occupiedSeconds);
+        double transferSeconds =
+                usefulSlotCount
+                        * (times.getFetchingSeconds()
+                                + times.getOutputSeconds()
+                                + times.getBarrierSeconds());
+        // A stage mostly ends in a fetch because the holder was lost, or was busy with copies.
+        double tailSeconds =
                 Math.max(
-                        slotSeconds / elapsedSeconds,
-                        counters.getReleasedWorkerCount() > 0
-                                ? 0
-                                : slotsPerWorker * findPeakWorkerCount(job));
+                        usefulSlotCount * (times.getTailSeconds() - times.getTailFetchingSeconds()),
+                        sumTailSeconds(
+                                job,
+                                fullFleetSeconds / job.getElapsedSeconds(nowMicros),
+                                speedFactor,
+                                nowMicros));
+        double failureFreeSeconds = speedFactor * (usefulSeconds + transferSeconds + tailSeconds);
+        return Math.min(fullFleetSeconds, failureFreeSeconds) / billedSeconds;
+    }
+
+    /** Returns the fraction of the fleet's slots that was not missing because of revocations. */
+    private static double computePresentFraction(TimeBreakdown times) {
+        double absentFraction =
+                times.getAbsentSeconds() / Math.max(MIN_SECONDS, times.getEndSeconds());
+        return Math.max(MIN_PRESENT_FRACTION, 1 - absentFraction);
+    }
+
+    /**
+     * Returns the slot time that the stages' undivided tasks leave idle. The measured tails can be
+     * shorter, because second attempts and missing workers take the place of idle slots.
+     */
+    private static double sumTailSeconds(
+            JobRun job, double slotCount, double speedFactor, long nowMicros) {
         List<StageRun> stages =
                 job.stages.stream().filter(stage -> stage.results.count > 0).toList();
         double[] attributedSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
-        double failureFreeSeconds = 0;
+        double sumSeconds = 0;
         for (int index = 0; index < stages.size(); index++) {
             StageRun stage = stages.get(index);
+            long endMicros = stage.isCompleted() ? stage.progress.endMicros : nowMicros;
             double durationSeconds =
-                    ((stage.isCompleted() ? stage.progress.endMicros : nowMicros)
-                                    - stage.progress.startMicros)
-                            / 1e6;
-            double soleFraction = attributedSeconds[index] / Math.max(1e-6, durationSeconds);
+                    Math.max(MIN_SECONDS, (endMicros - stage.progress.startMicros) / 1e6);
             double workSeconds = stage.results.computeMicros / 1e6 / slotCount;
             double tailSeconds =
+                    estimateTailSeconds(stage, workSeconds, durationSeconds)
+                            * attributedSeconds[index]
+                            / durationSeconds;
+            sumSeconds +=
                     Math.max(
-                            TAIL_TASK_FRACTION * stage.results.getMeanTaskMicros() / 1e6,
-                            stage.results.maxTaskMicros / 1e6 - workSeconds);
-            failureFreeSeconds +=
-                    Math.min(
-                            attributedSeconds[index],
-                            speedFactor * (workSeconds + soleFraction * tailSeconds));
+                            0,
+                            Math.min(
+                                    tailSeconds,
+                                    attributedSeconds[index] / speedFactor - workSeconds));
         }
-        return Math.min(1, failureFreeSeconds * slotCount / slotSeconds);
+        return sumSeconds * slotCount;
+    }
+
+    /** {@code workSeconds} is the time that the stage would take with every slot busy. */
+    private static double estimateTailSeconds(
+            StageRun stage, double workSeconds, double durationSeconds) {
+        double meanTaskSeconds = stage.results.getMeanTaskMicros() / 1e6;
+        if (stage.plan.getDivision() == DivisionKind.DIVISION_KIND_NONE) {
+            return Math.max(
+                    TAIL_TASK_FRACTION * meanTaskSeconds,
+                    stage.results.maxTaskMicros / 1e6 - workSeconds);
+        }
+        // A stage that was shorter than its mean task has been divided.
+        return durationSeconds < meanTaskSeconds ? 0 : meanTaskSeconds - workSeconds;
     }
 
     public static int findPeakWorkerCount(JobRun job) {

@@ -28,6 +28,12 @@ public final class Forecaster {
     /** A warning ends only below this fraction of its limit, so that it does not flap. */
     private static final double WARNING_END_FRACTION = 0.97;
 
+    // The bill ratio counts each coordinator as a worker on demand. A fleet below the reference
+    // size
+    // pays the same share, so that a trial on few workers predicts the ratio of a large fleet.
+    private static final double COORDINATOR_COUNT = 3;
+    private static final double REFERENCE_WORKER_COUNT = 800;
+
     /** The last completed job with each list of stage names. */
     private final LinkedHashMap<List<String>, JobReport> referencesByStageNames =
             new LinkedHashMap<>();
@@ -105,8 +111,13 @@ public final class Forecaster {
         double bill =
                 counters.getPriceWeightedWorkerSeconds()
                         + remainingWorkerSeconds * accountant.getMeanPrice();
+        double workerSeconds = counters.getBilledWorkerSeconds() + remainingWorkerSeconds;
+        double coordinatorBill =
+                workerSeconds
+                        * COORDINATOR_COUNT
+                        / Math.max(REFERENCE_WORKER_COUNT, fullWorkerCount);
         double baselineBill =
-                (counters.getBilledWorkerSeconds() + remainingWorkerSeconds)
+                workerSeconds
                         * FailureFreeTime.estimateBilledFraction(
                                 job,
                                 copyCosts.estimateCost().secondsPerByte(),
@@ -115,7 +126,8 @@ public final class Forecaster {
                 Forecast.newBuilder()
                         .setWallSeconds(elapsedSeconds + remaining.getSeconds())
                         .setPriceWeightedWorkerSeconds(bill)
-                        .setBillRatio(baselineBill > 0 ? bill / baselineBill : 0)
+                        .setBillRatio(
+                                baselineBill > 0 ? (bill + coordinatorBill) / baselineBill : 0)
                         .setReferenceJobId(reference == null ? "" : reference.getJobId());
         addWarnings(job, forecast, elapsedSeconds);
         counters.setForecast(forecast);

@@ -101,7 +101,7 @@ class ForecastTest {
     }
 
     @Test
-    void reportsBillRatioOfBadTrialWithinTenPercent() {
+    void reportsBillRatioOfBadTrialWithinFivePercent() {
         SimulatedJob baseline =
                 cluster.submitJob(
                         0, scenario.job(), JobOptions.newBuilder().setPolicy("lineage").build());
@@ -119,6 +119,6 @@ class ForecastTest {
                 report.getPriceWeightedWorkerSeconds()
                         / baseline.finalReport.getBilledWorkerSeconds();
         assertThat(trueRatio).isGreaterThan(1.3);
-        assertThat(report.getForecast().getBillRatio()).isCloseTo(trueRatio, withinPercentage(10));
+        assertThat(report.getForecast().getBillRatio()).isCloseTo(trueRatio, withinPercentage(5));
     }
 }

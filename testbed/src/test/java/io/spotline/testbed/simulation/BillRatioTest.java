@@ -1,0 +1,106 @@
+package io.spotline.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.testbed.trace.Trace;
+import io.spotline.testbed.trace.TraceGenerator;
+import io.spotline.testbed.trace.TraceProfile;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A job's own bill ratio against the ratio to its failure-free run. */
+class BillRatioTest {
+    private static final int WORKER_COUNT = 32;
+    private static final int STAGE_COUNT = 20;
+    private static final double STAGE_SECONDS = 25;
+    private static final double TIME_SCALE = 9000 / (STAGE_COUNT * STAGE_SECONDS);
+
+    @ParameterizedTest
+    @CsvSource({
+        "CRASH, 1, 48, true",
+        "CRASH, 2, 48, true",
+        "PEAK, 3, 48, true",
+        "CRASH, 4, 8, true",
+        "CRASH, 5, 400, true",
+        "CRASH, 6, 80, false",
+        "STEADY, 7, 8, false"
+    })
+    void reportsRatioWithinFivePercent(
+            TraceProfile profile, long seed, int taskCount, boolean isDivisible) {
+        Scenario baseline = createChain(taskCount, isDivisible);
+        Trace trace = TraceGenerator.generateTrace(profile, seed, 1000).scaleTime(TIME_SCALE);
+        Scenario trial =
+                baseline.withTrial(
+                        PolicyKind.ADAPTIVE,
+                        trace,
+                        RevocationStatistics.getDefaultInstance(),
+                        seed);
+
+        SimulationResult result = new Simulation(trial).runJob();
+
+        Measurements failureFree = new Simulation(baseline).runJob().measurements();
+        assertThat(result.isCompleted()).isTrue();
+        assertThat(result.report().getRevocationCount()).isPositive();
+        assertThat(result.report().getForecast().getBillRatio())
+                .isCloseTo(
+                        SweepRun.compareWithBaseline("", trial, result, failureFree).bill(),
+                        withinPercentage(5));
+    }
+
+    @Test
+    void includesCoordinators() {
+        SimulationResult result = new Simulation(createChain(48, true)).runJob();
+
+        assertThat(result.report().getForecast().getBillRatio())
+                .isCloseTo(1 + 3.0 / 800, within(1e-4));
+    }
+
+    private static Scenario createChain(int taskCount, boolean isDivisible) {
+        List<StageProfile> stages = new ArrayList<>();
+        for (int index = 0; index < STAGE_COUNT; index++) {
+            boolean isSource = index == 0;
+            stages.add(
+                    new StageProfile(
+                            "stage-" + index,
+                            isSource
+                                    ? List.of()
+                                    : List.of(
+                                            JobProfile.createInput(
+                                                    index - 1, InputKind.INPUT_KIND_SHUFFLE)),
+                            index == STAGE_COUNT - 1
+                                    ? OutputKind.OUTPUT_KIND_SINK
+                                    : OutputKind.OUTPUT_KIND_SHUFFLED,
+                            isSource ? taskCount : 0,
+                            0,
+                            TaskCounts.findRawBytes(taskCount),
+                            400e6,
+                            STAGE_SECONDS
+                                    * (isDivisible
+                                            ? WORKER_COUNT
+                                            : Math.min(WORKER_COUNT, taskCount)),
+                            0.1,
+                            0,
+                            DivisionProfile.createDefault(
+                                    isSource
+                                            ? DivisionKind.DIVISION_KIND_BY_ORDINAL
+                                            : DivisionKind.DIVISION_KIND_BY_KEY)));
+        }
+        JobProfile job = new JobProfile("chain", stages);
+        return Scenario.createBaseline(
+                isDivisible ? job : job.removeDivision(),
+                new FleetProfile(WORKER_COUNT, 1, 100e9, NetworkProfile.OVERLAY, 1.5, 3),
+                StoreProfile.SPLIT,
+                new ControlProfile(0.02, 0, 0.3, 0.04, 0.02, 0.15, 5),
+                3600);
+    }
+}
