@@ -31,6 +31,14 @@ public interface Scheduler {
         return AttemptPage.getDefaultInstance();
     }
 
+    /**
+     * Returns whether a new leader still waits for the previous leader's workers. Until then,
+     * reports lack the compute time that only those workers know.
+     */
+    public default boolean isAwaitingWorkers() {
+        return false;
+    }
+
     public List<WorkerStatus> createWorkerStatuses(long nowMicros);
 
     /** Returns the number of workers that the jobs can use, or 0 while that is unknown. */

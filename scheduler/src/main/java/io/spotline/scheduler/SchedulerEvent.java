@@ -9,6 +9,9 @@ public sealed interface SchedulerEvent {
     /** A second registration of the same worker id replaces the first. */
     public record WorkerRegistered(Registration registration) implements SchedulerEvent {}
 
+    /** A worker was told to delete these results, because the metadata behind them was lost. */
+    public record ResultsDiscarded(Registration registration) implements SchedulerEvent {}
+
     public record WorkerReported(long workerId, WorkerReport report) implements SchedulerEvent {}
 
     /**

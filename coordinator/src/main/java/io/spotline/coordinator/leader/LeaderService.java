@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class LeaderService {
     private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration WORKER_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Leader leader;
     private final LeaderContext context;
@@ -128,9 +129,16 @@ public final class LeaderService {
         }
     }
 
-    /** Returns once the cancellation is in the decision log. Cancelling twice succeeds. */
+    /**
+     * Returns once the cancellation is in the decision log. Cancelling twice succeeds. A new leader
+     * first waits for the workers, because the final report includes their compute time.
+     */
     public JobReport cancelJob(long jobId) throws IOException, InterruptedException {
         confirmState();
+        while (state.isJobUnfinished(jobId)
+                && leader.queryScheduler((scheduler, _) -> scheduler.isAwaitingWorkers(), false)) {
+            leader.awaitJobEnd(jobId, WORKER_POLL_INTERVAL);
+        }
         JobReport.Builder report = reporter.createReport(jobId).toBuilder();
         report.setState(JobStates.CANCELLED).clearStallReason();
         appender.commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));

@@ -191,6 +191,7 @@ final class SchedulerLoop {
             LOG.warn(
                     "worker {} holds results of metadata that was lost",
                     Identifiers.formatId(workerId));
+            handleEvent(new SchedulerEvent.ResultsDiscarded(registration));
             firstMessage.setResolvedPosition(StatePosition.getDefaultInstance());
             connection.sendMessage(
                     firstMessage.addAllEndedJobIds(registration.getJobIdsList()).build());

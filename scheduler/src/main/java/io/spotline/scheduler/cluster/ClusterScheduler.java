@@ -228,6 +228,8 @@ public final class ClusterScheduler implements Scheduler {
             }
             case SchedulerEvent.WorkerRegistered(Registration registration) ->
                     registerWorker(registration);
+            case SchedulerEvent.ResultsDiscarded(Registration registration) ->
+                    accountant.addDiscardedResults(registration, jobsById);
             case SchedulerEvent.WorkerLost(long workerId) -> {
                 startLeading();
                 WorkerState worker = fleet.findWorker(workerId);
@@ -595,6 +597,11 @@ public final class ClusterScheduler implements Scheduler {
     public AttemptPage listAttempts(long jobId, long startMicros, long nowMicros) {
         advanceTime(nowMicros);
         return ledger.listAttempts(jobId, startMicros);
+    }
+
+    @Override
+    public boolean isAwaitingWorkers() {
+        return grace != null;
     }
 
     @Override

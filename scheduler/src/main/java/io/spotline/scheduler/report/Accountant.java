@@ -2,17 +2,23 @@ package io.spotline.scheduler.report;
 
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.TimelineSample;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.FleetMeter;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Bills worker time to the running jobs, and replicates their counters and history. */
 public final class Accountant {
@@ -20,6 +26,7 @@ public final class Accountant {
     private static final double SAMPLE_INTERVAL_FRACTION = 0.005;
 
     private final Map<String, Double> pricesByPool = new HashMap<>();
+    private final Set<PartitionKey> discardedKeys = new HashSet<>();
     private final Collection<JobRun> jobs;
     private final Fleet fleet;
     private final Outbox outbox;
@@ -87,6 +94,19 @@ public final class Accountant {
                     1,
                     worker.slotCount,
                     getPrice(worker.pool));
+        }
+    }
+
+    /** Counts the results in {@code registration} that no record has as recomputed, once each. */
+    public void addDiscardedResults(Registration registration, Map<Long, JobRun> jobsById) {
+        for (PartitionInfo info : registration.getPartitionsList()) {
+            JobRun job = jobsById.get(info.getKey().getJobId());
+            Partition partition = job == null ? null : job.findPartition(info.getKey());
+            if (job != null
+                    && (partition == null || !partition.hasResult)
+                    && discardedKeys.add(info.getKey())) {
+                job.addRecomputedMicros(info.getComputeMicros());
+            }
         }
     }
 
