@@ -349,7 +349,7 @@ public final class Worker implements AutoCloseable {
                 registration.setCrash(unreportedCrash);
             }
             deleteExcessPartitions();
-            dispatcher.dropPrefetches();
+
             dispatcher.describeState(registration, completedStages);
             return registration;
         }

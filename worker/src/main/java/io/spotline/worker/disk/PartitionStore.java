@@ -133,6 +133,17 @@ public final class PartitionStore implements AutoCloseable {
         return piece;
     }
 
+    /**
+     * Like {@link #addPiece}, for a run. Equal runs have equal keys, and only the first is kept.
+     */
+    public PartitionInfo addRun(PartitionKey task, PartitionInfo info, Path file)
+            throws IOException {
+        PartitionInfo run =
+                info.toBuilder().setKey(task.toBuilder().setRunId(info.getDigest())).build();
+        addPartition(run, PIECE_IDS.nextLong(Long.MIN_VALUE, 0), file);
+        return run;
+    }
+
     public void addSinkPart(PartitionInfo part) {
         sinkParts.put(PartitionId.fromKey(part.getKey()), part);
     }

@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects and verifies one range of buckets from a range of partitions. It keeps what it has,
  * tries another holder after any error, and waits without limit for a partition that has none. Only
- * a local disk error fails it. While it waits it holds only memory, which other fetches replace
- * with spill files. Confined to the worker loop, and reference-counted.
+ * a local disk error or a table with other digests fails it. While it waits it holds only memory,
+ * which other fetches replace with spill files. Confined to the worker loop, and reference-counted.
  *
  * <p>This class owns the lifetime. {@link SliceAssigner} chooses holders, {@link RequestScheduler}
  * paces the requests, and {@link SliceLoader} stores and verifies the bytes.
  */
 public final class InputFetch {
     private final LocationTable table;
+    private final InputRange range;
+    private final int firstAssignedIndex;
     private final Progress progress = new Progress();
     private final SliceLoader loader;
     private final RequestScheduler requests;
@@ -32,6 +34,15 @@ public final class InputFetch {
     private int verifiedSliceCount;
     private int referenceCount = 1;
     private boolean isFinished;
+
+    /** The stage has been computed again, and its files cannot be mixed with the earlier ones. */
+    public static final class OutdatedTableException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        OutdatedTableException() {
+            super("the digests of the input changed during its fetch");
+        }
+    }
 
     /** Starts the fetch. The caller owns the first reference. */
     public static InputFetch startFetch(
@@ -59,21 +70,28 @@ public final class InputFetch {
             boolean isBroadcast) {
         this.priority = priority;
         this.table = table;
+        this.range = range;
+        // Each worker starts elsewhere, so that readers do not all prefer the same holders.
+        firstAssignedIndex = isBroadcast ? 0 : (int) (context.workerId() >>> 33);
         loader =
                 new SliceLoader(
                         context, progress, range.getEndPartition() - range.getFirstPartition());
         requests = new RequestScheduler(context, progress, loader, isBroadcast);
         assigner = new SliceAssigner(context, table, progress, loader, requests);
-        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
-            slices.add(new InputSlice(table, range, index));
+    }
+
+    private boolean isAwaitingTable() {
+        return slices.isEmpty() && range.getFirstPartition() < range.getEndPartition();
+    }
+
+    private void createSlices() {
+        int endRow = table.findFirstRow(range.getEndPartition());
+        for (int row = table.findFirstRow(range.getFirstPartition()); row < endRow; row++) {
+            slices.add(new InputSlice(table, range, row));
         }
-        // Each worker starts elsewhere, so that readers do not all prefer the same holders.
         for (int index = 0; index < slices.size(); index++) {
             assigner.addSlice(
-                    slices.get(
-                            Math.floorMod(
-                                    (isBroadcast ? 0 : context.workerId() >> 1) + index,
-                                    slices.size())));
+                    slices.get(Math.floorMod((long) firstAssignedIndex + index, slices.size())));
         }
     }
 
@@ -95,9 +113,16 @@ public final class InputFetch {
         return requests.getLongestRequest();
     }
 
-    /** Returns one segment per partition, after success and while a reference remains. */
+    /** Returns one segment per slice, after success and while a reference remains. */
     public List<MemorySegment> getSegments() {
         return segments;
+    }
+
+    /** Returns the task of each segment, or null if each task has one segment. */
+    public int @Nullable [] getSegmentTaskIndexes() {
+        return slices.size() == range.getEndPartition() - range.getFirstPartition()
+                ? null
+                : slices.stream().mapToInt(slice -> slice.getId().partitionIndex()).toArray();
     }
 
     /**
@@ -132,8 +157,17 @@ public final class InputFetch {
 
     /** Assigns the slices that have no holder, sends requests, and detects completion. */
     void resumeFetch() {
+        if (isAwaitingTable() && table.hasTask(range.getEndPartition() - 1)) {
+            createSlices();
+        }
         assigner.markAssignmentDue();
         progress.continueFetch();
+    }
+
+    void failAsOutdated() {
+        if (!isAwaitingTable()) {
+            finishFetch(new OutdatedTableException());
+        }
     }
 
     private void finishFetch(@Nullable IOException cause) {
@@ -182,7 +216,7 @@ public final class InputFetch {
 
         @Override
         public void continueFetch() {
-            if (isFinished) {
+            if (isFinished || isAwaitingTable()) {
                 return;
             }
             assigner.assignSlicesIfDue();

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's range of buckets, and the state of its fetch. */
+/** One file's range of buckets, and the state of its fetch. */
 final class InputSlice {
-    final int partitionIndex;
+    final int row;
     final InputRange range;
     private final LocationTable table;
+    private final PartitionId id;
+    private final long digest;
     FetchBuffer.@Nullable Extent extent;
     long fileId;
     long receivedBytes;
@@ -25,18 +27,20 @@ final class InputSlice {
     /** The workers that failed to deliver it since the last retry. */
     private List<Long> failedWorkerIds = List.of();
 
-    InputSlice(LocationTable table, InputRange range, int partitionIndex) {
+    InputSlice(LocationTable table, InputRange range, int row) {
         this.table = table;
         this.range = range;
-        this.partitionIndex = partitionIndex;
+        this.row = row;
+        id = table.getId(row);
+        digest = table.getDigest(row);
     }
 
     PartitionId getId() {
-        return table.getId(partitionIndex);
+        return id;
     }
 
     long getDigest() {
-        return table.getDigest(partitionIndex);
+        return digest;
     }
 
     /** Returns a request that continues this slice, and lacks the list of partitions. */

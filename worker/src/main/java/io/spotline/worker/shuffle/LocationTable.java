@@ -1,29 +1,30 @@
 package io.spotline.worker.shuffle;
 
 import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.worker.disk.PartitionId;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The digests and holders of one stage's partitions. Confined to the worker loop. */
+/**
+ * The digests and holders of one stage's files. A row is a partition or a run. Confined to the
+ * worker loop.
+ */
 public final class LocationTable {
     private final StageKey stage;
     private final List<InputFetch> activeFetches = new ArrayList<>();
     private long[] digests = {};
 
-    /** The partitions whose digest is known. Looking one up by another digest would delete it. */
-    private final BitSet knownIndexes = new BitSet();
+    /** Empty unless the stage has runs. */
+    private int[] taskIndexes = {};
 
-    private int digestRevision;
-    private boolean hasFullTable;
-
-    // In a table of pieces: their ids, and the index of their task.
+    // In a table of pieces: their ids, and their task.
     private List<Long> pieceIds = List.of();
-    private int taskIndex;
+    private PartitionKey pieceTask = PartitionKey.getDefaultInstance();
 
     private @Nullable Peer[] primaryHolders = {};
     private @Nullable Peer[] alternateHolders = {};
@@ -33,54 +34,47 @@ public final class LocationTable {
         this.stage = stage;
     }
 
-    /** Returns the table of the {@code pieces} of task {@code taskIndex}. */
-    public static LocationTable createPieceTable(int taskIndex, LocationUpdate pieces) {
+    /** Returns the table of the {@code pieces} of {@code task}. */
+    public static LocationTable createPieceTable(PartitionKey task, LocationUpdate pieces) {
         LocationTable table = new LocationTable(pieces.getStage());
         table.applyUpdate(pieces);
         table.pieceIds = pieces.getPieceIdsList();
-        table.taskIndex = taskIndex;
+        table.pieceTask = task;
         return table;
     }
 
-    /** Applies any kind of update. Call {@link #resumeFetches} after a batch of them. */
+    /** Applies a full table or a delta. Call {@link #resumeFetches} after a batch of them. */
     public void applyUpdate(LocationUpdate update) {
-        boolean isFull = update.getDigestsCount() > 0 && update.getPartitionCount() == 0;
-        int partitionCount = isFull ? update.getDigestsCount() : update.getPartitionCount();
-        if (partitionCount > 0 && partitionCount != digests.length) {
-            digestRevision += knownIndexes.isEmpty() ? 0 : 1;
-            knownIndexes.clear();
-            digests = new long[partitionCount];
-            primaryHolders = new Peer[partitionCount];
-            alternateHolders = new Peer[partitionCount];
+        boolean isFull = update.getDigestsCount() > 0;
+        if (isFull) {
+            replaceRows(update);
         }
-        hasFullTable |= isFull;
-        for (int row = 0; row < update.getPrimaryHoldersCount(); row++) {
-            int partitionIndex = isFull ? row : update.getPartitionIndexes(row);
-            if (partitionCount > 0) {
-                if (hasPartition(partitionIndex)
-                        && digests[partitionIndex] != update.getDigests(row)) {
-                    digestRevision++;
-                }
-                digests[partitionIndex] = update.getDigests(row);
-                knownIndexes.set(partitionIndex);
-            }
-            if (hasPartition(partitionIndex)) {
-                primaryHolders[partitionIndex] = getPeer(update, update.getPrimaryHolders(row));
-                alternateHolders[partitionIndex] = getPeer(update, update.getAlternateHolders(row));
-            }
+        if (!hasRows()) {
+            return;
+        }
+        for (int index = 0; index < update.getPrimaryHoldersCount(); index++) {
+            int row = isFull ? index : update.getPartitionIndexes(index);
+            primaryHolders[row] = getPeer(update, update.getPrimaryHolders(index));
+            alternateHolders[row] = getPeer(update, update.getAlternateHolders(index));
         }
     }
 
-    /** Returns a number that changes whenever a known digest does. */
-    public int getDigestRevision() {
-        return digestRevision;
-    }
-
-    /**
-     * Returns whether the leader has sent all committed digests, and so will release this table.
-     */
-    public boolean hasFullTable() {
-        return hasFullTable;
+    private void replaceRows(LocationUpdate update) {
+        long[] newDigests = new long[update.getDigestsCount()];
+        Arrays.setAll(newDigests, update::getDigests);
+        int[] newTaskIndexes = new int[update.getTaskIndexesCount()];
+        Arrays.setAll(newTaskIndexes, update::getTaskIndexes);
+        boolean isChanged =
+                hasRows()
+                        && !(Arrays.equals(digests, newDigests)
+                                && Arrays.equals(taskIndexes, newTaskIndexes));
+        digests = newDigests;
+        taskIndexes = newTaskIndexes;
+        primaryHolders = new Peer[digests.length];
+        alternateHolders = new Peer[digests.length];
+        if (isChanged) {
+            List.copyOf(activeFetches).forEach(InputFetch::failAsOutdated);
+        }
     }
 
     private static @Nullable Peer getPeer(LocationUpdate update, int holderNumber) {
@@ -108,26 +102,67 @@ public final class LocationTable {
         return stage;
     }
 
-    boolean hasPartition(int partitionIndex) {
-        return knownIndexes.get(partitionIndex);
+    boolean hasTask(int taskIndex) {
+        return findFirstRow(taskIndex) < digests.length;
     }
 
-    PartitionId getId(int index) {
+    private boolean hasRows() {
+        return digests.length > 0;
+    }
+
+    /** Returns the first row of {@code taskIndex}, which can equal the number of tasks. */
+    int findFirstRow(int taskIndex) {
+        if (taskIndexes.length == 0) {
+            return taskIndex;
+        }
+        int low = 0;
+        for (int high = taskIndexes.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (taskIndexes[middle] < taskIndex) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    int getTaskIndex(int row) {
+        return taskIndexes.length == 0 ? row : taskIndexes[row];
+    }
+
+    PartitionId getId(int row) {
         return pieceIds.isEmpty()
-                ? new PartitionId(stage.getJobId(), stage.getStageIndex(), index)
+                ? new PartitionId(
+                        stage.getJobId(),
+                        stage.getStageIndex(),
+                        getTaskIndex(row),
+                        isRun(row) ? digests[row] : 0,
+                        0)
                 : new PartitionId(
-                        stage.getJobId(), stage.getStageIndex(), taskIndex, pieceIds.get(index));
+                        stage.getJobId(),
+                        stage.getStageIndex(),
+                        pieceTask.getPartitionIndex(),
+                        pieceTask.getRunId(),
+                        pieceIds.get(row));
     }
 
-    long getDigest(int partitionIndex) {
-        return digests[partitionIndex];
+    private boolean isRun(int row) {
+        return taskIndexes.length > 0
+                && ((row > 0 && taskIndexes[row - 1] == taskIndexes[row])
+                        || (row + 1 < taskIndexes.length
+                                && taskIndexes[row + 1] == taskIndexes[row]));
     }
 
-    @Nullable Peer getPrimaryHolder(int partitionIndex) {
-        return primaryHolders[partitionIndex];
+    long getDigest(int row) {
+        return digests[row];
     }
 
-    @Nullable Peer getAlternateHolder(int partitionIndex) {
-        return alternateHolders[partitionIndex];
+    @Nullable Peer getPrimaryHolder(int row) {
+        return primaryHolders[row];
+    }
+
+    @Nullable Peer getAlternateHolder(int row) {
+        return alternateHolders[row];
     }
 }

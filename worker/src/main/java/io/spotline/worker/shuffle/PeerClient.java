@@ -146,6 +146,12 @@ public final class PeerClient {
 
     static void addFile(ReadRequest.Builder request, PartitionId id, long digest) {
         request.addPartitionIndexes(id.partitionIndex()).addDigests(digest);
+        if (id.runId() != 0 || request.getRunIdsCount() > 0) {
+            while (request.getRunIdsCount() < request.getDigestsCount() - 1) {
+                request.addRunIds(0);
+            }
+            request.addRunIds(id.runId());
+        }
         if (id.pieceId() != 0) {
             request.addPieceIds(id.pieceId());
         }

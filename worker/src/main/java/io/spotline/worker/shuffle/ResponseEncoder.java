@@ -224,6 +224,7 @@ final class ResponseEncoder {
                 request.getStage().getJobId(),
                 request.getStage().getStageIndex(),
                 request.getPartitionIndexes(sliceIndex),
+                request.getRunIdsCount() == 0 ? 0 : request.getRunIds(sliceIndex),
                 request.getPieceIdsCount() == 0 ? 0 : request.getPieceIds(sliceIndex));
     }
 }

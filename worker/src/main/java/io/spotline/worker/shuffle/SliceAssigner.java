@@ -58,10 +58,7 @@ final class SliceAssigner {
         List<InputSlice> waitingSlices = new ArrayList<>();
         List<InputSlice> localSlices = new ArrayList<>();
         for (InputSlice slice : unassignedSlices) {
-            if (!table.hasPartition(slice.partitionIndex)) {
-                waitingSlices.add(slice);
-                continue;
-            }
+
             if (isLocal(slice)) {
                 slice.withdrawOffer();
                 localSlices.add(slice);
@@ -97,14 +94,14 @@ final class SliceAssigner {
         if (slice.hasFailedOnWorker(context.workerId())) {
             return false;
         }
-        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
+        Peer primary = table.getPrimaryHolder(slice.row);
         return (primary != null && primary.getWorkerId() == context.workerId())
                 || context.partitions().findPartition(slice.getId(), slice.getDigest()) != null;
     }
 
     private @Nullable Peer selectHolder(InputSlice slice) {
-        Peer primary = table.getPrimaryHolder(slice.partitionIndex);
-        Peer alternate = table.getAlternateHolder(slice.partitionIndex);
+        Peer primary = table.getPrimaryHolder(slice.row);
+        Peer alternate = table.getAlternateHolder(slice.row);
         boolean isAlternateUsable = alternate != null && isUsable(alternate, slice);
         if (primary == null || !isUsable(primary, slice)) {
             return isAlternateUsable ? alternate : null;

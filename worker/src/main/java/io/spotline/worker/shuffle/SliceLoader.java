@@ -38,14 +38,14 @@ final class SliceLoader {
     }
 
     void readLocalSlices(List<InputSlice> localSlices) {
-        long[] digests = localSlices.stream().mapToLong(InputSlice::getDigest).toArray();
+
         runBlocking(
                 () -> {
                     List<InputSlice> unreadableSlices = new ArrayList<>();
                     try {
-                        for (int index = 0; index < digests.length; index++) {
-                            if (!readLocalSlice(localSlices.get(index), digests[index])) {
-                                unreadableSlices.add(localSlices.get(index));
+                        for (InputSlice slice : localSlices) {
+                            if (!readLocalSlice(slice)) {
+                                unreadableSlices.add(slice);
                             }
                         }
                         return new LocalResult(unreadableSlices, null);
@@ -66,7 +66,8 @@ final class SliceLoader {
                 });
     }
 
-    private boolean readLocalSlice(InputSlice slice, long digest) throws IOException {
+    private boolean readLocalSlice(InputSlice slice) throws IOException {
+        long digest = slice.getDigest();
         try (FileSlice fileSlice =
                 context.partitions()
                         .openBuckets(

@@ -56,8 +56,6 @@ public final class TrafficLimiter {
         addLane(ReadPriority.READ_PRIORITY_REBUILD, Direction.OUTBOUND, UNLIMITED, UNLIMITED);
         addLane(ReadPriority.READ_PRIORITY_TASK, Direction.INBOUND, UNLIMITED, UNLIMITED);
         addLane(ReadPriority.READ_PRIORITY_TASK, Direction.OUTBOUND, UNLIMITED, 8);
-        addLane(ReadPriority.READ_PRIORITY_PREFETCH, Direction.INBOUND, UNLIMITED, UNLIMITED);
-        addLane(ReadPriority.READ_PRIORITY_PREFETCH, Direction.OUTBOUND, 16, 4);
         addLane(ReadPriority.READ_PRIORITY_COPY, Direction.INBOUND, 16, 2);
         addLane(ReadPriority.READ_PRIORITY_COPY, Direction.OUTBOUND, 4, 1);
     }

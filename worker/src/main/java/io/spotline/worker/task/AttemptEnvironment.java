@@ -7,11 +7,13 @@ import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.shuffle.InputFetch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class AttemptEnvironment implements TaskEnvironment {
     private final TaskServices services;
     private final List<List<MemorySegment>> inputs;
+    private final List<int @Nullable []> taskIndexesByInput = new ArrayList<>();
     private final SourceInput source;
     private final Path outputFile;
     private final Cancellation cancellation;
@@ -29,14 +32,15 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     AttemptEnvironment(
             TaskServices services,
-            List<List<MemorySegment>> inputs,
+            List<InputFetch> fetches,
             SourceInput source,
             Path outputFile,
             Cancellation cancellation,
             @Nullable RangeEnvironment range) {
         this.range = range;
         this.services = services;
-        this.inputs = inputs;
+        inputs = fetches.stream().map(InputFetch::getSegments).toList();
+        fetches.forEach(fetch -> taskIndexesByInput.add(fetch.getSegmentTaskIndexes()));
         this.source = source;
         this.outputFile = outputFile;
         this.cancellation = cancellation;
@@ -72,6 +76,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public List<MemorySegment> getInputSegments(int inputIndex) {
         return inputs.get(inputIndex);
+    }
+
+    @Override
+    public int @Nullable [] getSegmentTaskIndexes(int inputIndex) {
+        return taskIndexesByInput.get(inputIndex);
     }
 
     @Override

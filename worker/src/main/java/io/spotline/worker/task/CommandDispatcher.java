@@ -8,7 +8,6 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
-import io.spotline.protocol.message.Prefetch;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
@@ -100,9 +99,7 @@ public final class CommandDispatcher {
         if (message.getForwardersCount() > 0) {
             context.peers().setForwarders(message.getForwardersList());
         }
-        if (message.getPartialLocationsCount() > 0) {
-            applyLocations(message.getPartialLocationsList());
-        }
+
         if (message.getLocationsCount() > 0) {
             applyLocations(message.getLocationsList());
         }
@@ -128,12 +125,6 @@ public final class CommandDispatcher {
                                         pieces.getAttemptId(),
                                         attempt -> attempt.fetchPieces(pieces)));
         diskMonitor.startChecks();
-        for (Prefetch hint : message.getPrefetchesList()) {
-            applyToJob(hint.getConsumer(), job -> job.startPrefetch(hint));
-        }
-        for (StageKey stage : message.getDroppedPrefetchesList()) {
-            applyToJob(stage, job -> job.dropPrefetches(index -> index == stage.getStageIndex()));
-        }
         for (StageKey stage : message.getReleasedInputsList()) {
             applyToJob(stage, job -> job.releaseInput(stage.getStageIndex()));
         }
@@ -144,11 +135,6 @@ public final class CommandDispatcher {
         if (job != null) {
             action.accept(job);
         }
-    }
-
-    /** Call at a registration: the next leader need not know the digests that they have read. */
-    public void dropPrefetches() {
-        jobsById.values().forEach(job -> job.dropPrefetches(_ -> true));
     }
 
     /** A worker with a job checks its access once it has loaded the job. */

@@ -155,7 +155,7 @@ final class InputScanner implements AttemptDivider.Host {
         AttemptEnvironment environment =
                 new AttemptEnvironment(
                         services,
-                        retained.stream().map(InputFetch::getSegments).toList(),
+                        retained,
                         source,
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
                         cancellation,

@@ -25,14 +25,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the pieces that one attempt writes or, for a head, fetches those that follow its range.
- * The {@link RangeEnvironment} methods run in the slot, and the others on the worker loop.
+ * Stores the pieces or runs that one attempt writes or, for a head, fetches those that follow its
+ * range. The {@link RangeEnvironment} methods run in the slot, and the others on the worker loop.
  */
 final class PieceExchange implements RangeEnvironment {
     private final FetchContext context;
     private final EventSink events;
     private final WorkerJob job;
     private final TaskSpec spec;
+    private final AttemptOutputs outputs;
     private final Path outputFile;
     private final SourceInput source;
     private final int slotCount;
@@ -68,6 +69,7 @@ final class PieceExchange implements RangeEnvironment {
             TaskServices services,
             WorkerJob job,
             TaskSpec spec,
+            AttemptOutputs outputs,
             Path outputFile,
             SourceInput source,
             Listener listener) {
@@ -76,10 +78,11 @@ final class PieceExchange implements RangeEnvironment {
         slotCount = services.slots().getSlotCount();
         this.job = job;
         this.spec = spec;
+        this.outputs = outputs;
         this.outputFile = outputFile;
         this.source = source;
         this.listener = listener;
-        gate = new PositionGate(spec.hasRange() ? spec.getRange() : Positions.WHOLE_TASK);
+        gate = new PositionGate(spec);
     }
 
     @Override
@@ -121,7 +124,7 @@ final class PieceExchange implements RangeEnvironment {
 
     private void reportPiece(PartitionInfo piece, Path file) {
         try {
-            PartitionInfo stored = context.partitions().addPiece(spec.getKey(), piece, file);
+            PartitionInfo stored = outputs.storeFile(piece, file);
             if (job.isEnded()) {
                 context.partitions()
                         .deletePartitions(List.of(PartitionId.fromKey(stored.getKey())));
@@ -138,7 +141,8 @@ final class PieceExchange implements RangeEnvironment {
     /** Returns the positions that the attempt has yet to store or to finish. */
     PositionRange getOpenRange() {
         return Positions.createRange(
-                Math.max(spec.getRange().getFirst(), firstUnstoredPosition), gate.getEndPosition());
+                Math.max(Positions.getLeasedRange(spec).getFirst(), firstUnstoredPosition),
+                gate.getEndPosition());
     }
 
     @Override
@@ -173,7 +177,12 @@ final class PieceExchange implements RangeEnvironment {
                 job.fetchPieces(
                         spec.getKey(),
                         message.getPieces(),
-                        InputRange.newBuilder().setEndBucket(1).build());
+                        InputRange.newBuilder()
+                                .setEndBucket(
+                                        spec.getLayout().getRunStep() > 0
+                                                ? spec.getLayout().getBucketCount()
+                                                : 1)
+                                .build());
         fetch = newFetch;
         fetchedPosition = -1;
         pieceMicros = message.getComputeMicros();

@@ -65,6 +65,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     private final Stage stage;
     private final Runnable finishListener;
     private final Path outputFile;
+    private final AttemptOutputs outputs;
     private final SourceInput source;
     private final Cancellation cancellation = new Cancellation();
     private final List<InputFetch> fetches = new ArrayList<>();
@@ -97,6 +98,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         stage = job.getStage(spec.getKey().getStageIndex());
         this.spec = Positions.restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
+        outputs = new AttemptOutputs(services, spec);
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
                 memory.getBudgetBytes()
@@ -113,7 +115,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 stage.getDivision() == DivisionKind.DIVISION_KIND_NONE
                                 || job.getDefinition().getVerifyDeterminism()
                         ? null
-                        : new PieceExchange(services, job, spec, outputFile, source, this);
+                        : new PieceExchange(services, job, spec, outputs, outputFile, source, this);
     }
 
     @Override
@@ -128,7 +130,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                         .setKey(spec.getKey())
                         .setInputsFetched(areInputsFetched)
                         .setSlotMicros(slotStartNanos == 0 ? 0 : measureSlotMicros())
-                        .setAwaitsPieces(isAwaitingPieces);
+                        .setAwaitsPieces(isAwaitingPieces)
+                        .setPublishesRuns(spec.getPublishesRuns());
         if (pieces != null && !pieces.getOpenRange().equals(Positions.WHOLE_TASK)) {
             task.setRange(pieces.getOpenRange());
         }
@@ -179,7 +182,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
 
     private void finishFetch(@Nullable IOException failure) {
         pendingFetchCount--;
-        if (failure != null) {
+        if (failure instanceof InputFetch.OutdatedTableException) {
+            abortAttempt(failure);
+        } else if (failure != null) {
             failAttempt(TaskFailures.classifyException(failure));
         }
         queueIfReady();
@@ -208,12 +213,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
             fetchMicros = measureMicrosSinceLease();
             AttemptEnvironment environment =
                     new AttemptEnvironment(
-                            services,
-                            fetches.stream().map(InputFetch::getSegments).toList(),
-                            source,
-                            outputFile,
-                            cancellation,
-                            pieces);
+                            services, fetches, source, outputFile, cancellation, pieces);
             if (pieces != null) {
                 divider =
                         new AttemptDivider(
@@ -231,7 +231,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     }
 
     private void reportSlowFetch() {
-        // A shared or prefetched input can have waited before this attempt's lease.
+        // A shared input can have waited before this attempt's lease.
         if (measureMicrosSinceLease() >= SLOW_REQUEST_MICROS) {
             fetches.stream()
                     .map(InputFetch::getLongestRequest)
@@ -275,10 +275,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         }
     }
 
-    private boolean isHead() {
-        return spec.getRange().getFirst() == 0;
-    }
-
     void splitRange(SplitRequest request) {
         if (divider != null) {
             divider.splitRange(request);
@@ -315,7 +311,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         computeMicros = slotMicros;
         releaseInputs();
         if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
-                && isHead()
+                && Positions.isHead(spec)
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
             phase = Phase.UPLOADING;
@@ -372,10 +368,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         try {
             if (phase == Phase.UPLOADING) {
                 partitions.addSinkPart(info);
-            } else if (!isHead()) {
-                info = partitions.addPiece(spec.getKey(), info, outputFile);
             } else {
-                partitions.addPartition(info, spec.getAttemptId(), outputFile);
+                info = outputs.storeFile(info, outputFile);
             }
         } catch (IOException e) {
             failAttempt(TaskFailures.classifyException(e));

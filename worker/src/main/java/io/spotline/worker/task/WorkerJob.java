@@ -8,7 +8,6 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Peer;
-import io.spotline.protocol.message.Prefetch;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A job's code, location tables and shared inputs on this worker. Confined to the worker loop. */
@@ -46,7 +44,7 @@ final class WorkerJob {
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
     private final Consumer<WorkerJob> refusalListener;
-    private final Prefetches prefetches;
+
     private final Path jarFile;
     private final JobThreads threads;
     private final SourceReadCounter sourceReads;
@@ -64,7 +62,7 @@ final class WorkerJob {
         this.refusalListener = refusalListener;
         this.services = services;
         this.start = start;
-        prefetches = new Prefetches(services.fetchContext());
+
         jarFile = services.fetchContext().directory().allocatePath("job", ".jar");
         threads = new JobThreads(services.getLoop(), new JobIdentity(jarFile));
         services.leaks().addRunningJob(start.getDefinition().getJobId());
@@ -223,13 +221,7 @@ final class WorkerJob {
         }
         LocationTable table = getTable(input.getStageIndex());
         if (!isShared(input)) {
-            InputFetch prefetch =
-                    prefetches.takeFetch(task.getKey().getStageIndex(), inputIndex, range, table);
-            if (prefetch == null) {
-                return InputFetch.startFetch(services.fetchContext(), table, range, priority);
-            }
-            prefetch.raisePriority(priority);
-            return prefetch;
+            return InputFetch.startFetch(services.fetchContext(), table, range, priority);
         }
         SharedInput key = new SharedInput(input.getStageIndex(), range);
         InputFetch fetch = sharedFetches.get(key);
@@ -244,31 +236,13 @@ final class WorkerJob {
         return fetch.retainFetch();
     }
 
-    void startPrefetch(Prefetch hint) {
-        StageInput input =
-                getStage(hint.getConsumer().getStageIndex()).getInputs(hint.getInputIndex());
-        prefetches.startPrefetch(hint, getTable(input.getStageIndex()));
-    }
-
-    /** Also drops the tables that only those prefetches have used. */
-    void dropPrefetches(IntPredicate consumerFilter) {
-        prefetches.dropPrefetches(consumerFilter);
-        tablesByStage
-                .values()
-                .removeIf(
-                        table ->
-                                !table.hasFullTable()
-                                        && !table.hasActiveFetches()
-                                        && !prefetches.isTableInUse(table));
-    }
-
     /** Returns a fetch of {@code buckets} of each of the {@code pieces} of {@code task}. */
     InputFetch fetchPieces(PartitionKey task, LocationUpdate pieces, InputRange buckets) {
         pieces.getPeersList()
                 .forEach(peer -> services.fetchContext().peers().markPeerAlive(peer.getWorkerId()));
         return InputFetch.startFetch(
                 services.fetchContext(),
-                LocationTable.createPieceTable(task.getPartitionIndex(), pieces),
+                LocationTable.createPieceTable(task, pieces),
                 buckets.toBuilder()
                         .setFirstPartition(0)
                         .setEndPartition(pieces.getPieceIdsCount())
@@ -312,7 +286,7 @@ final class WorkerJob {
         isEnded = true;
         sharedFetches.values().forEach(InputFetch::releaseFetch);
         sharedFetches.clear();
-        prefetches.dropPrefetches(_ -> true);
+
         loadCancellation.interruptThreads();
         threads.releaseThreads();
         services.leaks().addEndedJob(getDefinition().getJobId(), threads.getIdentity());

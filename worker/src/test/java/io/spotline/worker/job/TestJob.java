@@ -11,7 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Shuffles the lines of the argument {@code input} to the sink {@code lines}: stage 0 reads and
- * stage 1 writes. Lines that start with a command make the reading task misbehave.
+ * stage 1 writes. Lines that start with a command make the reading task misbehave. With {@code
+ * keyed}, the first two characters are the key.
  */
 public final class TestJob implements Job {
     @Override
@@ -26,6 +27,12 @@ public final class TestJob implements Job {
                                     lines.keyByLong(_ -> 0),
                                     String.class,
                                     (_, table, output) -> table.getAll(0L).forEach(output::emit));
+        } else if (pipeline.getArgument("keyed", "false").equals("true")) {
+            lines =
+                    lines.keyBy(String.class, line -> line.substring(0, 2))
+                            .groupByKey(
+                                    String.class,
+                                    (_, values, output) -> values.forEach(output::emit));
         } else {
             lines = lines.repartition();
         }

@@ -1,7 +1,6 @@
 package io.spotline.worker.shuffle;
 
 import static io.spotline.protocol.message.ReadPriority.READ_PRIORITY_COPY;
-import static io.spotline.protocol.message.ReadPriority.READ_PRIORITY_PREFETCH;
 import static io.spotline.protocol.message.ReadPriority.READ_PRIORITY_REBUILD;
 import static io.spotline.protocol.message.ReadPriority.READ_PRIORITY_TASK;
 import static io.spotline.worker.shuffle.TrafficLimiter.Direction.INBOUND;
@@ -63,7 +62,7 @@ class TrafficLimiterTest {
 
     @Test
     void eachPriorityYieldsOnlyToMoreUrgentOnes() {
-        assertThat(requestPermits(OUTBOUND, READ_PRIORITY_PREFETCH, 16)).hasSize(16);
+        assertThat(requestPermits(OUTBOUND, READ_PRIORITY_COPY, 4)).hasSize(4);
         assertThat(limiter.hasMoreUrgentRequests(READ_PRIORITY_TASK)).isFalse();
         assertThat(requestPermits(OUTBOUND, READ_PRIORITY_REBUILD, 100)).hasSize(100);
         assertThat(requestPermits(OUTBOUND, READ_PRIORITY_TASK, 100)).hasSize(8);
