@@ -76,7 +76,7 @@ final class DirectoryObjectStore implements ObjectStore {
     /** A file system has no conditional unlink, so the comparison is a separate step. */
     @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
-        if (isCurrentVersion(object)) {
+        if (LocalFiles.isCurrentVersion(object)) {
             deleteObject(object.uri());
         }
     }
@@ -138,13 +138,6 @@ final class DirectoryObjectStore implements ObjectStore {
         return file;
     }
 
-    private static boolean isCurrentVersion(ObjectInfo object) throws IOException {
-        return LocalFiles.findFile(StorageUris.getPath(object.uri()))
-                .filter(file -> file.etag().equals(object.etag()))
-                .filter(file -> file.length() == object.length())
-                .isPresent();
-    }
-
     /** Applies {@code operation} to the path of {@code uri}, and classifies its I/O errors. */
     static <T> T runOperation(String uri, FileOperation<T> operation) throws IOException {
         try {
@@ -197,7 +190,7 @@ final class DirectoryObjectStore implements ObjectStore {
         }
 
         private static void checkVersion(ObjectInfo object) throws IOException {
-            if (!isCurrentVersion(object)) {
+            if (!LocalFiles.isCurrentVersion(object)) {
                 throw new ObjectChangedException(object.uri(), null);
             }
         }

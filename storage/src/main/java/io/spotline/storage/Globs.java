@@ -1,6 +1,7 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,10 +77,17 @@ public final class Globs {
                 throw new ObjectNotFoundException(prefix.getKey(), null);
             }
         }
+        List<ObjectInfo> objects = new ArrayList<>();
         for (ObjectInfo object : expansion.matches.values()) {
             checkRegularFile(object);
+            objects.add(StorageUris.isS3Uri(object.uri()) ? object : pinInputFile(object.uri()));
         }
-        return List.copyOf(expansion.matches.values());
+        return List.copyOf(objects);
+    }
+
+    private static ObjectInfo pinInputFile(String uri) throws IOException {
+        return DirectoryObjectStore.runOperation(uri, LocalFiles::findInputFile)
+                .orElseThrow(() -> new ObjectNotFoundException(uri, null));
     }
 
     static void checkRegularFile(ObjectInfo object) throws StorageException {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.DirectoryListing;
+import io.spotline.storage.Globs;
 import io.spotline.storage.ListPage;
 import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
+import io.spotline.testsupport.Conditions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,15 +23,47 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchService;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryContractTest extends ObjectStoreContract {
     @Override
     Backend startBackend(Path directory) {
         return new Backend(
                 ObjectStores.createDefault(), StorageUris.formatFileUri(directory), () -> {});
+    }
+
+    @Test
+    void noticesAnEditOfAnInputThatRestoresItsSizeAndModificationTime(@TempDir Path inputDirectory)
+            throws Exception {
+        Path file = Files.writeString(inputDirectory.resolve("input.txt"), "old");
+        FileTime time = Files.getLastModifiedTime(file);
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        ObjectInfo pinned = Globs.expandGlob(store, file.toUri().toString()).getFirst();
+
+        Conditions.waitUntil(
+                "the kernel's clock has advanced",
+                () -> {
+                    Files.setLastModifiedTime(Files.writeString(file, "new"), time);
+                    return !changeTime.equals(Files.getAttribute(file, "unix:ctime"));
+                });
+
+        assertThatThrownBy(() -> store.openObject(pinned, 0))
+                .isInstanceOf(ObjectChangedException.class);
+    }
+
+    @Test
+    void readsAnInputWhoseOtherHardLinkWasRemoved(@TempDir Path inputDirectory) throws Exception {
+        Path attempt = Files.writeString(inputDirectory.resolve("attempt"), "text");
+        Path file = Files.createLink(inputDirectory.resolve("part-00000"), attempt);
+        ObjectInfo pinned = Globs.expandGlob(store, file.toUri().toString()).getFirst();
+
+        Files.delete(attempt);
+
+        assertThat(store.openObject(pinned, 0)).hasContent("text");
     }
 
     @Test
