@@ -35,7 +35,7 @@ public final class NetworkMeter {
                 REPORT_INTERVAL,
                 () ->
                         loop.runBlocking(
-                                externalCpu::takeNanos,
+                                () -> externalCpu.takeNanos(byteCount.sum() >= MIN_REPORTED_BYTES),
                                 externalNanos -> {
                                     reportUsage(events, externalNanos);
                                     startReports(loop, events, externalCpu);
