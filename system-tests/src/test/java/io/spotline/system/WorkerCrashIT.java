@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Job code that ends the worker's JVM, and the supervisor that replaces it. */
 class WorkerCrashIT extends WorkerFaultFixture {
@@ -88,10 +89,14 @@ class WorkerCrashIT extends WorkerFaultFixture {
         assertThat(cluster.countAttempts(0)).isEqualTo(GatedJob.SEED_COUNT + 1);
     }
 
-    @Test
-    void killsTheCommandsOfACrashedJvm() throws Exception {
+    /** {@code timeout} moves to a process group of its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "timeout 600"})
+    void killsTheCommandsOfACrashedJvm(String prefix) throws Exception {
         startClusterWithOneWorker();
-        String script = "if mkdir \"$0/first\"; then echo $$ >\"$0/pid\"; exec sleep 600; fi; cat";
+        String script =
+                "if mkdir \"$0/first\"; then exec %s sh -c 'echo $$ >\"$0/pid\"; exec sleep 600' \"$0\"; fi; cat"
+                        .formatted(prefix);
         String jobId =
                 cluster.submitJob(
                         ShellPipeJob.class, Map.of("count", "1", "script", script), OUTPUT_URI);

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,19 @@ public final class SubmissionOptions {
                     "Runs each task on two workers, and names the operator whose results differ.")
     private boolean verifiesDeterminism;
 
+    @Option(
+            names = "--idle-timeout",
+            paramLabel = "DURATION",
+            description =
+                    "Fails a task that has no record and uses no CPU for this long. Default: 30m.")
+    private @Nullable Duration idleTimeout;
+
+    @Option(
+            names = "--record-timeout",
+            paramLabel = "DURATION",
+            description = "Fails a task that computes this long without a record. Default: 6h.")
+    private @Nullable Duration recordTimeout;
+
     @Mixin private PolicyOption policyOption = new PolicyOption();
     @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
 
@@ -63,10 +77,20 @@ public final class SubmissionOptions {
                         .createJobOptions()
                         .setPolicy(policyOption.getPolicy().getName())
                         .setMinWorkerCount(minWorkerCount)
+                        .setIdleTimeoutSeconds(convertTimeout("--idle-timeout", idleTimeout))
+                        .setRecordTimeoutSeconds(convertTimeout("--record-timeout", recordTimeout))
                         .build();
         JobSubmission submission =
                 JobSubmission.planJob(jar, className, allArguments, output, options, store)
                         .withVerifyDeterminism(verifiesDeterminism);
         return name == null ? submission : submission.withName(name);
+    }
+
+    /** Returns seconds, or 0 for the default. */
+    private static double convertTimeout(String optionName, @Nullable Duration timeout) {
+        if (timeout != null && timeout.toMillis() == 0) {
+            throw new IllegalArgumentException(optionName + " must be longer than 0s");
+        }
+        return timeout == null ? 0 : timeout.toMillis() / 1e3;
     }
 }

@@ -66,6 +66,8 @@ public final class SubmissionPlanner {
         }
         checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
         checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
+        checkJobLimit("idle_timeout_seconds", request.getOptions().getIdleTimeoutSeconds());
+        checkJobLimit("record_timeout_seconds", request.getOptions().getRecordTimeoutSeconds());
         GraphValidator.validateGraph(request.getGraph());
         SizeLimits.checkLimit(
                 "the size of graph.pinned_inputs in bytes",

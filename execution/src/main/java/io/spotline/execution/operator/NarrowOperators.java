@@ -37,6 +37,8 @@ public final class NarrowOperators {
                         try {
                             if (predicate.test(record)) {
                                 output.emit(record);
+                            } else {
+                                context.task().recordActivity();
                             }
                         } catch (Throwable cause) {
                             throw context.recordFailure(record, cause);
@@ -52,6 +54,7 @@ public final class NarrowOperators {
 
                     @Override
                     public void emit(T record) {
+                        context.task().recordActivity();
                         emitter.beginCall();
                         try {
                             function.apply(record, emitter);

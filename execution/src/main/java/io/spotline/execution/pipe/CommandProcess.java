@@ -51,6 +51,7 @@ final class CommandProcess implements Closeable {
     private final Path errorFile;
     private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
+    private final Runnable outputListener;
     private final Process sentinel;
     private final Process inputCopier;
     private final Process process;
@@ -59,6 +60,7 @@ final class CommandProcess implements Closeable {
     private final Thread outputWriter;
     private final FutureTask<@Nullable Void> outcome;
     private volatile @Nullable Throwable outputFailure;
+    private long polledOutputBytes;
 
     CommandProcess(
             List<String> arguments,
@@ -67,8 +69,10 @@ final class CommandProcess implements Closeable {
             ChecksummedFile outputFile,
             Path errorFile,
             Duration idleOutputTimeout,
-            BooleanSupplier isCancelled)
+            BooleanSupplier isCancelled,
+            Runnable outputListener)
             throws IOException {
+        this.outputListener = outputListener;
         this.arguments = arguments;
         this.outputFile = outputFile;
         this.errorFile = errorFile;
@@ -79,15 +83,15 @@ final class CommandProcess implements Closeable {
                         .directory(workingDirectory.toFile())
                         .redirectError(errorFile.toFile());
         locale.applyToEnvironment(builder.environment());
-        this.sentinel = new ProcessBuilder(COPY_PROGRAM).start();
+        this.sentinel = createCopier(workingDirectory).start();
         List<Process> pipeline;
         try {
             pipeline =
                     ProcessBuilder.startPipeline(
                             List.of(
-                                    new ProcessBuilder(COPY_PROGRAM),
+                                    createCopier(workingDirectory),
                                     builder,
-                                    new ProcessBuilder(COPY_PROGRAM)));
+                                    createCopier(workingDirectory)));
         } catch (IOException exception) {
             sentinel.destroyForcibly();
             throw new CommandFailedException(
@@ -117,7 +121,15 @@ final class CommandProcess implements Closeable {
                                 killProcesses();
                             }
                         });
-        Thread.ofPlatform().daemon().name("pipe-supervisor").start(outcome);
+        Thread supervisor = Thread.ofPlatform().daemon().name("pipe-supervisor").unstarted(outcome);
+        // Its polling must not count as CPU time of the job, whose threads have the job's loader.
+        supervisor.setContextClassLoader(CommandProcess.class.getClassLoader());
+        supervisor.start();
+    }
+
+    /** The worker attributes a process to its job by its working directory. */
+    private static ProcessBuilder createCopier(Path workingDirectory) {
+        return new ProcessBuilder(COPY_PROGRAM).directory(workingDirectory.toFile());
     }
 
     /** Writes {@code line} and a line feed, blocking while the command is busy. */
@@ -181,6 +193,7 @@ final class CommandProcess implements Closeable {
             throws IOException, InterruptedException {
         while (!process.waitFor(POLL_INTERVAL)) {
             checkCancellation();
+            pollOutput();
         }
         String failure = describeExitStatus();
         if (failure == null && !waitForEndOfOutput()) {
@@ -225,19 +238,27 @@ final class CommandProcess implements Closeable {
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
     private boolean waitForEndOfOutput() throws InterruptedIOException, InterruptedException {
-        long outputBytes = 0;
+
         long lastOutputNanos = System.nanoTime();
         while (!outputWriter.join(POLL_INTERVAL) || !outputCopier.waitFor(POLL_INTERVAL)) {
             checkCancellation();
-            long currentBytes = outputFile.getLength();
-            if (currentBytes > outputBytes) {
-                outputBytes = currentBytes;
+            if (pollOutput()) {
                 lastOutputNanos = System.nanoTime();
             } else if (System.nanoTime() - lastOutputNanos > idleOutputTimeout.toNanos()) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns whether the output has grown since the previous call, and reports that. */
+    private boolean pollOutput() {
+        long previousBytes = polledOutputBytes;
+        polledOutputBytes = outputFile.getLength();
+        if (polledOutputBytes > previousBytes) {
+            outputListener.run();
+        }
+        return polledOutputBytes > previousBytes;
     }
 
     private boolean hasUnreadInput(InputStream inputPipe) throws IOException, InterruptedException {

@@ -64,6 +64,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
         if (gate != null && gate.isPassed()) {
             return;
         }
+        context.task().recordActivity();
         byte[] line;
         try {
             line =
@@ -131,7 +132,8 @@ public final class PipeOperator<T, R> extends Operator<T> {
                         outputFile,
                         directory.resolve("stderr"),
                         CommandProcess.IDLE_OUTPUT_TIMEOUT,
-                        environment::isCancelled),
+                        environment::isCancelled,
+                        environment::recordActivity),
                 outputFile,
                 sideFiles);
     }

@@ -211,7 +211,9 @@ public final class TaskContext {
         environment.recordActivity();
     }
 
+    /** Call between batches of records. */
     public void checkCancellation() {
+        recordActivity();
         if (environment.isCancelled()) {
             throw recordFailure(
                     FailureKind.FAILURE_KIND_CANCELLED,

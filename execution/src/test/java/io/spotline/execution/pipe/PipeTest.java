@@ -305,7 +305,8 @@ class PipeTest {
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),
                 directory.resolve("stderr"),
                 idleOutputTimeout,
-                isCancelled::get);
+                isCancelled::get,
+                () -> {});
     }
 
     private String waitUntilOutputExists() throws Exception {

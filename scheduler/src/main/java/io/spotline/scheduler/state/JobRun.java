@@ -139,6 +139,8 @@ public final class JobRun {
                 JobStart.newBuilder()
                         .setDefinition(submission.getDefinition())
                         .setGraph(graph)
+                        .setIdleTimeoutSeconds(submission.getOptions().getIdleTimeoutSeconds())
+                        .setRecordTimeoutSeconds(submission.getOptions().getRecordTimeoutSeconds())
                         .build();
         for (Stage plan : ConditionalStages.shareSourceTasks(submission.getGraph())) {
             StageRun stage = new StageRun(this, stages.size(), plan);

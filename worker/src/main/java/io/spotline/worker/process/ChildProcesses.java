@@ -5,29 +5,49 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the processes that this JVM or its predecessors have started. An orphan is no descendant
- * any more, but it keeps its process group and the environment variable that the supervisor sets.
+ * any more, but it keeps its session and the environment variable that the supervisor sets. Its
+ * process group can be another, as under {@code timeout}.
  */
 final class ChildProcesses {
     private static final String MARKER_VARIABLE = "SPOTLINE_SUPERVISOR_PID";
+    private static final long MILLIS_PER_TICK = 10;
+
     // Among the fields of /proc/<pid>/stat that follow the command name.
-    private static final int PROCESS_GROUP_INDEX = 2;
+    private static final int[] SESSION_INDEXES = {3};
+    // The user and system time of the process, and those of its ended children.
+    private static final int[] CPU_TIME_INDEXES = {11, 12, 13, 14};
 
     private ChildProcesses() {}
 
     static List<ProcessHandle> listProcesses() {
         ProcessHandle jvm = ProcessHandle.current();
-        String processGroup = readProcessGroup(jvm);
+        long sessionId = sumStatusFields(jvm, SESSION_INDEXES);
         Stream<ProcessHandle> markedProcesses =
                 ProcessHandle.allProcesses()
                         .filter(process -> !process.equals(jvm))
-                        .filter(process -> readProcessGroup(process).equals(processGroup))
+                        .filter(process -> sumStatusFields(process, SESSION_INDEXES) == sessionId)
                         .filter(ChildProcesses::hasMarker);
         return Stream.concat(jvm.descendants(), markedProcesses).distinct().toList();
+    }
+
+    static Duration measureCpuTime(ProcessHandle process) {
+        return Duration.ofMillis(MILLIS_PER_TICK * sumStatusFields(process, CPU_TIME_INDEXES));
+    }
+
+    static Optional<Path> findWorkingDirectory(ProcessHandle process) {
+        try {
+            return Optional.of(Files.readSymbolicLink(Path.of("/proc/" + process.pid(), "cwd")));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     private static boolean hasMarker(ProcessHandle process) {
@@ -35,11 +55,14 @@ final class ChildProcesses {
                 .contains(MARKER_VARIABLE + "=" + System.getenv(MARKER_VARIABLE));
     }
 
-    private static String readProcessGroup(ProcessHandle process) {
+    /** Returns 0 if the process has ended. */
+    private static long sumStatusFields(ProcessHandle process, int[] indexes) {
         String status = readProcessFile(process, "stat");
-        return status.isEmpty()
-                ? ""
-                : status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[PROCESS_GROUP_INDEX];
+        if (status.isEmpty()) {
+            return 0;
+        }
+        String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+        return IntStream.of(indexes).mapToLong(index -> Long.parseLong(fields[index])).sum();
     }
 
     /** Returns an empty string if the process has ended or belongs to another user. */

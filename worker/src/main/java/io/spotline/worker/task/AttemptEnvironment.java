@@ -7,6 +7,7 @@ import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.process.JobActivity;
 import io.spotline.worker.shuffle.InputFetch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The compute phase of one attempt, which runs in a slot. */
 final class AttemptEnvironment implements TaskEnvironment {
     private final TaskServices services;
+    private final WorkerJob job;
     private final List<List<MemorySegment>> inputs;
     private final List<int @Nullable []> taskIndexesByInput = new ArrayList<>();
     private final SourceInput source;
@@ -32,6 +34,7 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     AttemptEnvironment(
             TaskServices services,
+            WorkerJob job,
             List<InputFetch> fetches,
             SourceInput source,
             Path outputFile,
@@ -41,6 +44,8 @@ final class AttemptEnvironment implements TaskEnvironment {
         this.services = services;
         inputs = fetches.stream().map(InputFetch::getSegments).toList();
         fetches.forEach(fetch -> taskIndexesByInput.add(fetch.getSegmentTaskIndexes()));
+        this.job = job;
+
         this.source = source;
         this.outputFile = outputFile;
         this.cancellation = cancellation;
@@ -61,6 +66,12 @@ final class AttemptEnvironment implements TaskEnvironment {
                 DataDirectory.deleteTree(scratchDirectory);
             }
         }
+    }
+
+    /** Returns the command lines of the task's running commands. Blocks. */
+    List<String> listCommands() {
+        Path directory = scratchDirectory;
+        return directory == null ? List.of() : JobActivity.listCommands(directory);
     }
 
     long measureScratchDirectory() {
@@ -96,9 +107,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public synchronized Path getScratchDirectory() throws IOException {
         if (scratchDirectory == null) {
-            scratchDirectory =
-                    Files.createDirectory(
-                            services.fetchContext().directory().allocatePath("scratch", ""));
+            scratchDirectory = Files.createDirectory(job.allocateScratchPath());
         }
         return scratchDirectory;
     }

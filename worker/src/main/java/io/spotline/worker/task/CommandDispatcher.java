@@ -51,7 +51,8 @@ public final class CommandDispatcher {
     }
 
     private void reportActivity() {
-        attemptsById.values().forEach(TaskAttempt::reportActivity);
+        List.copyOf(attemptsById.values())
+                .forEach(attempt -> attempt.checkActivity(ACTIVITY_REPORT_INTERVAL));
         context.loop().scheduleAction(ACTIVITY_REPORT_INTERVAL, this::reportActivity);
     }
 

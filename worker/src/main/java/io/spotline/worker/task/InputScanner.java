@@ -155,6 +155,7 @@ final class InputScanner implements AttemptDivider.Host {
         AttemptEnvironment environment =
                 new AttemptEnvironment(
                         services,
+                        job,
                         retained,
                         source,
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),

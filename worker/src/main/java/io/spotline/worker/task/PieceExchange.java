@@ -220,6 +220,10 @@ final class PieceExchange implements RangeEnvironment {
         return TimeUnit.NANOSECONDS.toMicros(excludedNanos + waitNanos);
     }
 
+    boolean isWaitingForPieces() {
+        return waitStartNanos != 0;
+    }
+
     /** Returns the slot time of the fetched pieces. */
     long getPieceMicros() {
         return pieceMicros;

@@ -6,6 +6,7 @@ import io.spotline.execution.division.AttemptDivider;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
@@ -87,6 +88,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
     private volatile long slotStartNanos;
+    private volatile @Nullable Thread slotThread;
+    private final HangDetector hangDetector;
 
     TaskAttempt(TaskServices services, WorkerJob job, TaskSpec spec, Runnable finishListener) {
         this.services = services;
@@ -94,6 +97,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
 
         this.finishListener = finishListener;
         loop = services.getLoop();
+        hangDetector = job.createHangDetector(this::failAsHanging);
         partitions = services.fetchContext().partitions();
         stage = job.getStage(spec.getKey().getStageIndex());
         this.spec = Positions.restrictInputs(spec, stage);
@@ -213,7 +217,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
             fetchMicros = measureMicrosSinceLease();
             AttemptEnvironment environment =
                     new AttemptEnvironment(
-                            services, fetches, source, outputFile, cancellation, pieces);
+                            services, job, fetches, source, outputFile, cancellation, pieces);
             if (pieces != null) {
                 divider =
                         new AttemptDivider(
@@ -246,6 +250,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     /** The only method that runs off the loop. */
     private void computeInSlot(LoadedJob code, AttemptEnvironment environment) {
         slotStartNanos = System.nanoTime();
+        slotThread = Thread.currentThread();
         if (pieces != null) {
             pieces.startTimer();
         }
@@ -268,11 +273,67 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         }
     }
 
-    /** Tells the leader if the task has consumed or emitted a record since the previous call. */
-    void reportActivity() {
+    /**
+     * Tells the leader if the task has consumed or emitted a record in the last {@code interval}.
+     */
+    void checkActivity(Duration interval) {
         if (computeEnvironment != null && computeEnvironment.pollActivity()) {
             reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
+            hangDetector.resetTimeouts();
+        } else if (findJobThread() == null) {
+            hangDetector.resetTimeouts();
+        } else {
+            hangDetector.addInactiveTime(interval);
         }
+    }
+
+    /**
+     * Returns the thread whose job code the attempt waits for; null while it waits for data or a
+     * slot.
+     */
+    private @Nullable Thread findJobThread() {
+        boolean mayWaitForStore = !services.store().isReachable();
+        return switch (phase) {
+            case FETCHING -> mayWaitForStore ? null : job.getLoadThread();
+            case COMPUTING ->
+                    (mayWaitForStore && stage.hasSource())
+                                    || (pieces != null && pieces.isWaitingForPieces())
+                            ? null
+                            : slotThread;
+            case UPLOADING, FINISHED -> null;
+        };
+    }
+
+    private void failAsHanging(String cause) {
+        Thread thread = findJobThread();
+        AttemptEnvironment environment = computeEnvironment;
+        if (thread != null) {
+            loop.runBlocking(
+                    () ->
+                            TaskFailures.describeHang(
+                                    stage,
+                                    cause,
+                                    thread,
+                                    environment == null ? List.of() : environment.listCommands()),
+                    this::reportHang);
+        }
+    }
+
+    /** The report does not wait for the cancellation, which the task may ignore. */
+    private void reportHang(Failure.Builder failure) {
+        if (phase == Phase.FINISHED) {
+            return;
+        }
+        LOG.warn("Task {} failed: {}", PartitionId.fromKey(spec.getKey()), failure.getMessage());
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        event.getTaskFailedBuilder()
+                .setAttemptId(spec.getAttemptId())
+                .setKind(FailureKind.FAILURE_KIND_TASK)
+                .setFailure(failure.setInput("partition " + spec.getKey().getPartitionIndex()))
+                .setComputeMicros(describeTask().getSlotMicros());
+        reportEvent(event);
+        finishListener.run();
+        cancelAttempt();
     }
 
     void splitRange(SplitRequest request) {

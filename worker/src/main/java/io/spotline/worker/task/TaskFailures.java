@@ -3,6 +3,7 @@ package io.spotline.worker.task;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.Stage;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Classifies the failures that arise outside a job's code. */
@@ -54,6 +57,36 @@ final class TaskFailures {
     /** Returns the failure of an attempt whose job may not run in this JVM. It never counts. */
     static TaskFailedException createJvmRefusal() {
         return createFailure(FailureKind.FAILURE_KIND_CANCELLED, "the job needs another JVM");
+    }
+
+    /**
+     * {@code thread} runs the hanging attempt of {@code stage}, which has started {@code commands}.
+     */
+    static Failure.Builder describeHang(
+            Stage stage, String cause, Thread thread, List<String> commands) {
+        StackTraceElement[] frames = thread.getStackTrace();
+        // Only a job's class loader has neither a name nor modules.
+        String location =
+                commands.isEmpty()
+                        ? Stream.of(frames)
+                                .filter(
+                                        frame ->
+                                                frame.getClassLoaderName() == null
+                                                        && frame.getModuleName() == null)
+                                .findFirst()
+                                .map(frame -> " at " + frame)
+                                .orElse("")
+                        : " in the commands " + commands;
+        return truncateFailure(
+                Failure.newBuilder()
+                        .setMessage("the task hangs" + location + ": " + cause)
+                        .setStageName(stage.getName())
+                        .setOperatorName(String.join(", ", stage.getOperatorNamesList()))
+                        .setStackTrace(
+                                Stream.of(frames)
+                                        .map(frame -> "\tat " + frame + "\n")
+                                        .collect(Collectors.joining()))
+                        .build());
     }
 
     static boolean isOutOfMemory(Throwable failure) {

@@ -18,6 +18,7 @@ import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.process.JobActivity;
 import io.spotline.worker.process.JobIdentity;
 import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.LocationTable;
@@ -37,6 +38,8 @@ final class WorkerJob {
     /** A {@code TaskSpec.priority} below this marks a rebuild. */
     private static final long MAX_REBUILD_PRIORITY = Integer.MIN_VALUE;
 
+    private static final String SCRATCH_PREFIX = "scratch-";
+
     private final TaskServices services;
     private volatile JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
@@ -54,6 +57,7 @@ final class WorkerJob {
     private boolean isLoading;
     private boolean isEnded;
     private int attemptCount;
+    private volatile @Nullable Thread loadThread;
 
     private record SharedInput(int stageIndex, InputRange range) {}
 
@@ -79,6 +83,32 @@ final class WorkerJob {
 
     JobThreads getThreads() {
         return threads;
+    }
+
+    /** Returns the thread that runs the job's initializers or {@code define} now, if any. */
+    @Nullable Thread getLoadThread() {
+        return loadThread;
+    }
+
+    /** Thread-safe. */
+    Path allocateScratchPath() {
+        return services.fetchContext()
+                .directory()
+                .allocatePath(SCRATCH_PREFIX + getDefinition().getJobId(), "");
+    }
+
+    HangDetector createHangDetector(Consumer<String> hangListener) {
+        return new HangDetector(
+                services.getLoop(),
+                start,
+                () -> JobActivity.measureCpuTime(threads.getIdentity(), this::isForeignScratchPath),
+                hangListener);
+    }
+
+    private boolean isForeignScratchPath(Path path) {
+        String prefix = jarFile.resolveSibling(SCRATCH_PREFIX).toString();
+        return path.toString().startsWith(prefix)
+                && !path.toString().startsWith(prefix + getDefinition().getJobId());
     }
 
     SourceReadCounter getSourceReads() {
@@ -124,6 +154,7 @@ final class WorkerJob {
                     new JobInstaller(services, start, () -> start.getJarHoldersList(), jarFile);
             threads.startAction(
                     () -> {
+                        loadThread = Thread.currentThread();
                         Outcome<LoadedJob> outcome =
                                 loadCancellation.runInterruptibly(
                                         () ->
@@ -131,6 +162,7 @@ final class WorkerJob {
                                                         () ->
                                                                 installer.installJob(
                                                                         this::claimJvm)));
+                        loadThread = null;
                         services.getLoop().postAction(() -> finishLoading(outcome));
                     });
         }
