@@ -14,6 +14,7 @@ import io.spotline.testbed.simulation.NetworkProfile;
 import io.spotline.testbed.simulation.Scenario;
 import io.spotline.testbed.simulation.StoreProfile;
 import io.spotline.testbed.simulation.TraceSource;
+import io.spotline.testbed.simulation.WorkerFaults;
 import io.spotline.testbed.trace.Trace;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
@@ -167,6 +168,28 @@ final class ScenarioOptions {
     @Option(names = "--no-division", description = "Runs each task as one attempt, for comparison.")
     private boolean disablesDivision;
 
+    @Option(
+            names = "--broken-link-workers",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description =
+                    "Machines with stalled links to a changing 15%% of their peers. Default: none.")
+    private int brokenLinkWorkerCount;
+
+    @Option(
+            names = "--slow-workers",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description = "Machines that compute ten times slower. Default: none.")
+    private int slowWorkerCount;
+
+    @Option(
+            names = "--workers-without-store",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description = "Machines that do not reach the store. Default: none.")
+    private int withoutStoreWorkerCount;
+
     Scenario createBaseline(boolean isShared) throws IOException {
         NetworkProfile network = networkOptions.createProfile();
         JobProfile job =
@@ -214,13 +237,16 @@ final class ScenarioOptions {
                                 : toSeconds(electionDelay),
                         CONTROL.registrationGraceSeconds());
         return Scenario.createBaseline(
-                (disablesDivision ? job.removeDivision() : job).scaleData(dataScale),
-                fleet,
-                store,
-                control,
-                timeLimit == null
-                        ? Scenario.FULL_SIZE_TIME_LIMIT_SECONDS / timeScale
-                        : toSeconds(timeLimit));
+                        (disablesDivision ? job.removeDivision() : job).scaleData(dataScale),
+                        fleet,
+                        store,
+                        control,
+                        timeLimit == null
+                                ? Scenario.FULL_SIZE_TIME_LIMIT_SECONDS / timeScale
+                                : toSeconds(timeLimit))
+                .withWorkerFaults(
+                        new WorkerFaults(
+                                brokenLinkWorkerCount, slowWorkerCount, withoutStoreWorkerCount));
     }
 
     /** {@code name} is {@code none}, the name of a trace profile, or a file. */

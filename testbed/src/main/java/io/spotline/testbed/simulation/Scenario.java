@@ -19,7 +19,8 @@ public record Scenario(
         PolicyKind policy,
         Trace trace,
         RevocationStatistics statistics,
-        long seed) {
+        long seed,
+        WorkerFaults workerFaults) {
     public static final double FULL_SIZE_TIME_LIMIT_SECONDS = 8 * 3600;
 
     /** Returns the failure-free run with the {@code lineage} policy and no history. */
@@ -38,7 +39,8 @@ public record Scenario(
                 PolicyKind.LINEAGE,
                 Trace.EMPTY,
                 RevocationStatistics.getDefaultInstance(),
-                1);
+                1,
+                WorkerFaults.NONE);
     }
 
     /** Returns the baseline of the full-size job. */
@@ -55,6 +57,30 @@ public record Scenario(
     public Scenario withTrial(
             PolicyKind policy, Trace trace, RevocationStatistics statistics, long seed) {
         return new Scenario(
-                job, fleet, store, control, timeLimitSeconds, policy, trace, statistics, seed);
+                job,
+                fleet,
+                store,
+                control,
+                timeLimitSeconds,
+                policy,
+                trace,
+                statistics,
+                seed,
+                workerFaults);
+    }
+
+    public Scenario withWorkerFaults(WorkerFaults faults) {
+        faults.checkWorkerCount(fleet.workerCount());
+        return new Scenario(
+                job,
+                fleet,
+                store,
+                control,
+                timeLimitSeconds,
+                policy,
+                trace,
+                statistics,
+                seed,
+                faults);
     }
 }

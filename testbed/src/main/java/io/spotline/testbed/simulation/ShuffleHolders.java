@@ -61,7 +61,11 @@ final class ShuffleHolders {
             remoteBytes -= byteCount * ownHolder.partitionCount / partitionCount;
             requestCount--;
         }
-        double readerSeconds = reader.machine.receiveFetch(remoteBytes, requestCount);
+        // The other requests continue while one stalls.
+        double readerSeconds =
+                Math.max(
+                        reader.machine.receiveFetch(remoteBytes, requestCount),
+                        reader.health.routeRequests(holderIds));
         if (pendingFetches.isEmpty()) {
             clock.scheduleAfter(0, this::servePendingFetches);
         }

@@ -13,6 +13,7 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.testbed.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -43,6 +44,7 @@ final class SimulatedCluster {
     final PieceChecker pieceChecker;
     final SimulatedLeader leader;
     final List<SimulatedWorker> workersWithEvents = new ArrayList<>();
+    final BitSet brokenLinkWorkerIds = new BitSet();
     int unfinishedJobCount;
 
     /** Job and worker ids are 1 + an index into these lists. */
@@ -54,6 +56,7 @@ final class SimulatedCluster {
     private final List<SimulatedPiece> pieces = new ArrayList<>();
 
     private final SimulatedWorker[] workersBySlot;
+    private final WorkerFaults workerFaults;
     private final @Nullable SimulatedAutoscaler autoscaler;
 
     SimulatedCluster(
@@ -63,6 +66,7 @@ final class SimulatedCluster {
         this.hasPrivateTables = hasPrivateTables;
         fleet = scenario.fleet();
         control = scenario.control();
+        workerFaults = scenario.workerFaults();
         random = new SplittableRandom(scenario.seed());
         store = new SimulatedStore(clock, scenario.store(), fleet.network().linkBytesPerSecond());
         meter = new Meter(clock, store);
@@ -230,6 +234,7 @@ final class SimulatedCluster {
                 new SimulatedWorker(this, workers.size() + 1L, slotIndex, warmupSeconds);
         workers.add(worker);
         workersBySlot[slotIndex] = worker;
+        workerFaults.applyToWorker(worker);
         meter.recordWorkerCountChange(worker.getPoolIndex(), 1);
         worker.scheduleAfter(startupSeconds, worker::connectToLeader);
     }

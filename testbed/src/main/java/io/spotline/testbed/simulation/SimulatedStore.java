@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The object store's bandwidth, latency and outages. Objects belong to {@link SimulatedStage}. */
 final class SimulatedStore {
-    private static final double FAILURE_DELAY_SECONDS = 2;
+    static final double FAILURE_DELAY_SECONDS = 2;
 
     /** One request of a worker. */
-    final class Request {
+    static final class Request {
         private final SimulatedWorker worker;
         private final FairShareLink link;
         private final Consumer<Boolean> onResult;
@@ -32,19 +32,21 @@ final class SimulatedStore {
         }
 
         private void startFlow(double byteCount) {
-            if (!isReachable()) {
+            if (!worker.health.reachesStore()) {
                 worker.scheduleAfter(FAILURE_DELAY_SECONDS, () -> deliverResult(false));
             } else if (!isCancelled) {
                 flow =
                         link.startFlow(
                                 byteCount,
-                                () -> worker.runWhenResponsive(() -> deliverResult(isReachable())));
+                                () ->
+                                        worker.runWhenResponsive(
+                                                () -> deliverResult(worker.health.reachesStore())));
             }
         }
 
         private void deliverResult(boolean isSuccess) {
             if (!isCancelled) {
-                worker.recordStoreResult(isSuccess);
+                worker.health.recordStoreResult(isSuccess);
                 onResult.accept(isSuccess);
             }
         }

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker process: its lifecycle, its connection and its handling of the leader's messages. */
 final class SimulatedWorker {
-    private static final double STORE_PROBE_INTERVAL_SECONDS = 0.5;
 
     final long workerId;
     final int slotIndex;
     final WorkerMachine machine;
+    final SimulatedHealth health;
     final WorkerDisk disk;
     final WorkerInputs inputs;
     final WorkerPrefetches prefetches;
@@ -44,7 +44,7 @@ final class SimulatedWorker {
     private @Nullable Connection connection;
     private boolean isAlive = true;
     private boolean isPaused;
-    private boolean isStoreReachable = true;
+
     private boolean isDraining;
     private long revocationMicros;
     private long silenceStartMicros;
@@ -58,6 +58,7 @@ final class SimulatedWorker {
         this.slotIndex = slotIndex;
         startMicros = cluster.clock.getNowMicros();
         machine = new WorkerMachine(cluster, this);
+        health = new SimulatedHealth(cluster, this);
         disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
         prefetches = new WorkerPrefetches(cluster, this);
@@ -192,24 +193,6 @@ final class SimulatedWorker {
         return null;
     }
 
-    void recordStoreResult(boolean isSuccess) {
-        if (isStoreReachable != isSuccess) {
-            isStoreReachable = isSuccess;
-            reportEvent(WorkerEvent.newBuilder().setStoreReachable(isSuccess));
-            if (!isSuccess) {
-                scheduleAfter(STORE_PROBE_INTERVAL_SECONDS, this::probeStore);
-            }
-        }
-    }
-
-    private void probeStore() {
-        if (cluster.store.isReachable()) {
-            recordStoreResult(true);
-        } else if (!isStoreReachable) {
-            scheduleAfter(STORE_PROBE_INTERVAL_SECONDS, this::probeStore);
-        }
-    }
-
     void reportEvent(WorkerEvent.Builder event) {
         if (connection != null) {
             if (unsentEvents.isEmpty()) {
@@ -240,6 +223,7 @@ final class SimulatedWorker {
         Registration registration = createRegistration();
         newConnection.transmit(
                 () -> cluster.leader.receiveRegistration(newConnection, registration));
+        health.startReports();
     }
 
     /** Reconnects after a random delay, unless {@code closedConnection} was already replaced. */
@@ -309,6 +293,9 @@ final class SimulatedWorker {
         for (StageKey key : message.getReleasedInputsList()) {
             inputs.releaseStages(cluster.getStage(key)::equals);
             tasks.checkLocationTables();
+        }
+        if (message.getProbeSpeed()) {
+            health.startSpeedProbe();
         }
         if (message.getReleased()) {
             if (!isDraining && !cluster.fleet.autoscaling().isEnabled()) {

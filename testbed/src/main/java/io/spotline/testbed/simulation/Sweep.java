@@ -87,7 +87,8 @@ public record Sweep(
     }
 
     private Measurements measureBaseline(Scenario baseline) {
-        SimulationResult result = new Simulation(baseline).runJob();
+        SimulationResult result =
+                new Simulation(baseline.withWorkerFaults(WorkerFaults.NONE)).runJob();
         if (!result.isCompleted()) {
             throw new IllegalArgumentException(
                     "the failure-free baseline did not complete within timeLimitSeconds="

@@ -211,7 +211,8 @@ final class TaskRunner {
         SimulatedGate gate = attempt.gate;
         double firstProgress = gate == null ? 0 : gate.computeFirstProgress();
         double endProgress = gate == null ? 1 : gate.computeEndProgress();
-        double timeFactor = slowdownFactor / worker.machine.speed;
+        double timeFactor =
+                slowdownFactor * worker.health.getSlowdownFactor() / worker.machine.speed;
         double encodingSeconds =
                 attempt.isHead()
                         ? 0

@@ -79,12 +79,13 @@ final class WorkerMachine {
     /** Returns the seconds until both ends have handled one request to {@code holder}. */
     double fetchFromPeer(SimulatedWorker holder, double byteCount) {
         connectToPeer(holder);
-        return Math.max(holder.machine.serveFetch(byteCount, 1), receiveFetch(byteCount, 1));
+        return worker.health.routeRequest(holder)
+                + Math.max(holder.machine.serveFetch(byteCount, 1), receiveFetch(byteCount, 1));
     }
 
     /** Returns the seconds that a thread without a slot needs for {@code cpuSeconds} of work. */
     double addThreadWork(double cpuSeconds) {
-        double threadSeconds = cpuSeconds / speed;
+        double threadSeconds = cpuSeconds * worker.health.getSlowdownFactor() / speed;
         return Math.max(
                 threadSeconds,
                 cpu.addFetchWork(
@@ -96,10 +97,14 @@ final class WorkerMachine {
         connectToPeer(source);
         WorkerMachine sender = source.machine;
         sender.recordServing(byteCount, 1, cpuSeconds);
-        return Math.max(
-                addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
-                sender.addCopy(
-                        sender.outboundLink, sender.outboundCopyLimit, byteCount, cpuSeconds));
+        return worker.health.routeRequest(source)
+                + Math.max(
+                        addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
+                        sender.addCopy(
+                                sender.outboundLink,
+                                sender.outboundCopyLimit,
+                                byteCount,
+                                cpuSeconds));
     }
 
     void connectToPeers(BitSet workerIds) {
@@ -125,8 +130,12 @@ final class WorkerMachine {
                 addFetchCpuTime(network.computeFetchCpuSeconds(byteCount, requestCount)));
     }
 
+    private double convertCpuSeconds(double cpuSeconds) {
+        return cpuSeconds * cpuTimeFactor * worker.health.getSlowdownFactor();
+    }
+
     private double addFetchCpuTime(double cpuSeconds) {
-        return cpu.addFetchWork(worker.getResponsiveSeconds(), cpuSeconds * cpuTimeFactor);
+        return cpu.addFetchWork(worker.getResponsiveSeconds(), convertCpuSeconds(cpuSeconds));
     }
 
     private double addCopy(
@@ -137,7 +146,8 @@ final class WorkerMachine {
                         link.addCopyWork(nowSeconds, byteCount / network.linkBytesPerSecond()),
                         copyLimit.addCopyWork(
                                 nowSeconds, byteCount / network.copyBytesPerSecond()));
-        return Math.max(transferSeconds, cpu.addCopyWork(nowSeconds, cpuSeconds * cpuTimeFactor));
+        return Math.max(
+                transferSeconds, cpu.addCopyWork(nowSeconds, convertCpuSeconds(cpuSeconds)));
     }
 
     /** {@code cpuSeconds} is the time of both ends, which real workers report separately. */

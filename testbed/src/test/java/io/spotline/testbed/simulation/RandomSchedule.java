@@ -47,7 +47,10 @@ final class RandomSchedule {
         CANCELLATION,
         INDIVISIBLE_STAGE,
         HANGING_ATTEMPT,
-        BROKEN_WORKER
+        BROKEN_WORKER,
+        SLOW_WORKER,
+        BROKEN_LINKS,
+        WORKER_WITHOUT_STORE
     }
 
     private static final double MAX_FAULT_SECONDS = 40;
@@ -223,6 +226,16 @@ final class RandomSchedule {
             case STRAGGLER -> {
                 worker.tasks.slowdownFactor = 20;
                 cluster.clock.scheduleAfter(durationSeconds, () -> worker.tasks.slowdownFactor = 1);
+            }
+            case SLOW_WORKER -> {
+                worker.health.setSlowdownFactor(10);
+                worker.scheduleAfter(durationSeconds, () -> worker.health.setSlowdownFactor(1));
+            }
+            case BROKEN_LINKS -> worker.health.setBrokenLinks(true);
+            case WORKER_WITHOUT_STORE -> {
+                worker.health.hasStoreAccess = false;
+                worker.scheduleAfter(
+                        5 * durationSeconds, () -> worker.health.hasStoreAccess = true);
             }
             case TRANSIENT_ERROR -> {
                 switch (random.nextInt(3)) {
