@@ -40,6 +40,7 @@ public final class FailureHandler {
     private static final long MIN_WORKER_FAULT_MICROS = 15_000_000;
 
     private static final double WORKER_FAULT_AGE_FRACTION = 0.05;
+    private static final long MAX_QUARANTINE_WAIT_MICROS = 300_000_000;
     private static final long MIN_BACKOFF_MICROS = 50_000;
     private static final long MAX_BACKOFF_MICROS = 10_000_000;
 
@@ -99,16 +100,14 @@ public final class FailureHandler {
         task.stage.job.failedMachineIds.add(worker.machineId);
         // After a loss, only a broken worker may remain until the replacements register.
         boolean expectsWorkers =
-                (fleet.hasShrunk()
-                                || fleet.streamCandidates(task.stage).count()
-                                        < fleet.getWorkerCount()
-                                || task.stage.job.counters.getLeaderChangeCount() > 0)
+                (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
                         && outbox.getNowMicros() - failures.firstTaskFaultMicros
                                 < MIN_WORKER_FAULT_MICROS;
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
                 failures.taskFaultMachineIds.size() >= MAX_TASK_FAULT_COUNT
                         || (!expectsWorkers
+                                && !awaitsQuarantinedWorker(task, failures.firstTaskFaultMicros)
                                 && fleet.streamCandidates(task.stage)
                                         .allMatch(
                                                 other ->
@@ -134,7 +133,8 @@ public final class FailureHandler {
         task.stage.job.failedMachineIds.add(worker.machineId);
         // One worker may be broken, so its faults do not count while there is another.
         boolean hasOtherWorker =
-                fleet.streamCandidates(task.stage).anyMatch(other -> other != worker);
+                awaitsQuarantinedWorker(task, failures.firstWorkerFaultMicros)
+                        || fleet.streamCandidates(task.stage).anyMatch(other -> other != worker);
         int ignoredFaultCount =
                 hasOtherWorker ? Collections.max(failures.workerFaultCountsByWorkerId.values()) : 0;
         if (failures.workerFaultCount - ignoredFaultCount >= MIN_WORKER_FAULT_COUNT
@@ -145,6 +145,16 @@ public final class FailureHandler {
                     failure.toBuilder().setMessage(message + failure.getMessage()).build(),
                     failures.workerFaultCount);
         }
+    }
+
+    /** Returns whether a worker that may not run {@code task} now might still come to finish it. */
+    private boolean awaitsQuarantinedWorker(Task task, long firstFaultMicros) {
+        return outbox.getNowMicros() - firstFaultMicros < MAX_QUARANTINE_WAIT_MICROS
+                && fleet.getWorkers().stream()
+                        .anyMatch(
+                                worker ->
+                                        !worker.isHealthy()
+                                                || !fleet.mayRunStage(worker, task.stage));
     }
 
     private long computeBackoffEnd(int failureCount) {

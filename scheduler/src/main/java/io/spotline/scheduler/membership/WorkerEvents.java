@@ -102,7 +102,8 @@ public final class WorkerEvents {
             if (partition == null
                     || partition.isAvailable()
                     || partition.isRestorable()
-                    || (task.hasRange() && !task.getInputsFetched())) {
+                    || (task.hasRange()
+                            && (!task.getInputsFetched() || partition.task.isIndivisible))) {
                 outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
             } else {
                 if (task.hasRange()) {

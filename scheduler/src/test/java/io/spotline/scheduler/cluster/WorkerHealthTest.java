@@ -255,6 +255,28 @@ class WorkerHealthTest {
     }
 
     @Test
+    void waitsForWorkersWithoutTheStoreBeforeTheOnlyOtherFailsTheJob() {
+        for (long workerId = 2; workerId <= WORKER_COUNT; workerId++) {
+            cluster.reportEvent(workerId, WorkerEvent.newBuilder().setStoreReachable(false));
+        }
+        submitJob(PolicyKind.LINEAGE);
+
+        for (int second = 0; second < 400; second += 10) {
+            List.copyOf(cluster.leases)
+                    .forEach(
+                            lease ->
+                                    cluster.failTask(
+                                            lease, FailureKind.FAILURE_KIND_TASK, "not found"));
+            cluster.advanceTime(10_000_000);
+            if (second < 290) {
+                assertThat(cluster.findFailure()).isEmpty();
+            }
+        }
+
+        assertThat(cluster.findFailure()).isPresent();
+    }
+
+    @Test
     void namesNoWorkerIfNoneReachesTheStore() {
         for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
             cluster.reportEvent(workerId, WorkerEvent.newBuilder().setStoreReachable(false));
