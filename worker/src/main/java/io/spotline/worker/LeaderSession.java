@@ -161,11 +161,13 @@ final class LeaderSession implements EventSink {
 
     private void sendRegistration(
             ControlConnection<WorkerMessage> connection, List<CompletedStages> completedStages) {
+        // The registration reflects the events that its creation causes, so they are dropped.
+        Registration.Builder registration = owner.createRegistration(completedStages);
         registeredConnection = connection;
         connection.sendMessage(
                 WorkerMessage.newBuilder()
                         .setRegistration(
-                                owner.createRegistration(completedStages)
+                                registration
                                         .setRelease(Releases.CURRENT)
                                         .setLeaderEpoch(highestEpoch)
                                         .setResolvedPosition(resolvedPosition))

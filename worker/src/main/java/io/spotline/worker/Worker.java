@@ -17,6 +17,7 @@ import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionAdoption;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.ShardStore;
 import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
 import io.spotline.worker.shuffle.ExternalCpuMeter;
@@ -26,6 +27,7 @@ import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
 import io.spotline.worker.shuffle.PeerSettings;
+import io.spotline.worker.stripe.ShardSender;
 import io.spotline.worker.task.CommandDispatcher;
 import io.spotline.worker.task.JvmOwnership;
 import io.spotline.worker.task.LeakMonitor;
@@ -117,6 +119,7 @@ public final class Worker implements AutoCloseable {
         leaks = new LeakMonitor(loop, slots, supervisor);
         speedMeter = new SpeedMeter(loop, session, slots);
         JarCache jars = new JarCache(directory);
+        ShardStore shards = new ShardStore(loop, partitions);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
 
         PeerSettings peerSettings =
@@ -131,12 +134,14 @@ public final class Worker implements AutoCloseable {
                         config.credentials(),
                         serverThreadCount,
                         partitions,
+                        shards,
                         jars,
                         relay,
                         networkMeter,
                         peers);
         FetchContext fetchContext =
-                new FetchContext(workerId, loop, directory, partitions, peers, relay, memory);
+                new FetchContext(
+                        workerId, loop, directory, partitions, shards, peers, relay, memory);
         dispatcher =
                 new CommandDispatcher(
                         new TaskServices(
@@ -149,6 +154,7 @@ public final class Worker implements AutoCloseable {
                                 new JvmOwnership(supervisor, leaks, session),
                                 supervisor.getCrashRecord(),
                                 networkMeter,
+                                new ShardSender(fetchContext, networkMeter),
                                 config.compression()));
     }
 

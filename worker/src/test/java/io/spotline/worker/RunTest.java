@@ -11,18 +11,11 @@ import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class RunTest extends TestCluster {
+class RunTest extends GridCluster {
     private static final int LINE_COUNT = 300;
     private final List<String> lines = generateLines(1, LINE_COUNT);
-
-    @BeforeEach
-    void defineKeyedJob() throws Exception {
-        defineJob(Map.of("input", "unused", "keyed", "true"));
-    }
 
     private TaskSpec.Builder createRange(long first, long end) throws Exception {
         TaskSpec.Builder task =

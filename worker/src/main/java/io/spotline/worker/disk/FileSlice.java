@@ -1,13 +1,40 @@
 package io.spotline.worker.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 
 /** A byte range that stays readable until it is closed, even if its file is deleted. */
 public record FileSlice(OpenFile file, long fileId, long offset, long length)
         implements ReadableSlice {
+    public static FileSlice openFile(Path path) throws IOException {
+        long length = Files.size(path);
+        return new FileSlice(new OpenFile(path, null), 0, 0, length);
+    }
+
+    /** Creates an empty file, and returns the range that the caller is to write. */
+    public static FileSlice createFile(Path path, long length) throws IOException {
+        return new FileSlice(new OpenFile(path, null, CREATE_NEW, READ, WRITE), 0, 0, length);
+    }
+
+    /** Returns a part of this slice, which shares its reference to the file. */
+    public FileSlice getRange(long sliceOffset, long rangeLength) {
+        Objects.checkFromIndexSize(sliceOffset, rangeLength, length);
+        return new FileSlice(file, fileId, offset + sliceOffset, rangeLength);
+    }
+
+    public void writeFully(long sliceOffset, ByteBuffer source) throws IOException {
+        file.writeFully(offset + sliceOffset, source);
+    }
+
     @Override
     public void readFully(long sliceOffset, ByteBuffer target) throws IOException {
         file.readFully(offset + sliceOffset, target);

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +52,9 @@ public final class PartitionStore implements AutoCloseable {
 
     private final InventoryJournal journal;
 
+    /** A whole file, whose {@code slice} the caller must close. */
+    public record IndexedFile(StoredPartition partition, PartitionFile index, FileSlice slice) {}
+
     public PartitionStore(
             WorkerLoop loop, EventSink events, DataDirectory directory, long budgetBytes) {
         this.loop = loop;
@@ -64,6 +66,27 @@ public final class PartitionStore implements AutoCloseable {
 
     public Path allocateFile(PartitionId id) {
         return directory.allocatePath(id.toString(), ".partition");
+    }
+
+    /** Returns a path for a file whose size the caller has passed to {@link #reserveBytes}. */
+    public Path allocatePath(String kind) {
+        return directory.allocatePath(kind, "." + kind);
+    }
+
+    /** Counts bytes as used, unless the total would exceed {@code maxShare} of the budget. */
+    public void reserveBytes(long byteCount, double maxShare) throws IOException {
+        long maxPreviousBytes = (long) (maxShare * budgetBytes) - byteCount;
+        long previousBytes =
+                usedBytes.getAndUpdate(used -> used > maxPreviousBytes ? used : used + byteCount);
+        if (previousBytes > maxPreviousBytes) {
+            throw new IOException(
+                    "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)"
+                            .formatted(byteCount, previousBytes, maxPreviousBytes + byteCount));
+        }
+    }
+
+    public void releaseBytes(long byteCount) {
+        usedBytes.addAndGet(-byteCount);
     }
 
     public long getBudgetBytes() {
@@ -111,13 +134,12 @@ public final class PartitionStore implements AutoCloseable {
             deleteFiles(List.of(partition));
             return;
         }
-        if (usedBytes.get() + storedBytes > budgetBytes) {
+        try {
+            reserveBytes(storedBytes, 1);
+        } catch (IOException e) {
             deleteFiles(List.of(partition));
-            throw new IOException(
-                    "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)"
-                            .formatted(storedBytes, usedBytes.get(), budgetBytes));
+            throw e;
         }
-        usedBytes.addAndGet(storedBytes);
         partitions.put(partition.getId(), partition);
         journal.recordAddition(partition);
     }
@@ -163,7 +185,7 @@ public final class PartitionStore implements AutoCloseable {
             sinkParts.remove(id);
             StoredPartition partition = partitions.remove(id);
             if (partition != null) {
-                usedBytes.addAndGet(-partition.getInfo().getStoredBytes());
+                releaseBytes(partition.getInfo().getStoredBytes());
                 deleted.add(partition);
             }
         }
@@ -194,19 +216,27 @@ public final class PartitionStore implements AutoCloseable {
      */
     public @Nullable FileSlice openBuckets(
             PartitionId id, long digest, int firstBucket, int endBucket) {
-        return openSlice(id, digest, index -> index.getByteRange(firstBucket, endBucket));
+        IndexedFile file = openIndexedFile(id, digest);
+        if (file == null) {
+            return null;
+        }
+        try {
+            PartitionFile.ByteRange range = file.index().getByteRange(firstBucket, endBucket);
+            return file.slice().getRange(range.offset(), range.length());
+        } catch (RuntimeException e) {
+            file.slice().close();
+            throw e;
+        }
     }
 
     /** Opens a whole file. Returns null if the partition is absent or unreadable. */
     public @Nullable FileSlice openWholeFile(PartitionId id, long digest) {
-        return openSlice(
-                id, digest, index -> new PartitionFile.ByteRange(0, index.getStoredBytes()));
+        IndexedFile file = openIndexedFile(id, digest);
+        return file == null ? null : file.slice();
     }
 
-    private @Nullable FileSlice openSlice(
-            PartitionId id,
-            long digest,
-            Function<PartitionFile, PartitionFile.ByteRange> rangeSelector) {
+    /** Like {@link #openWholeFile}, with the file's index. */
+    public @Nullable IndexedFile openIndexedFile(PartitionId id, long digest) {
         StoredPartition partition = findPartition(id, digest);
         if (partition == null) {
             reportIfAbsent(id);
@@ -229,14 +259,11 @@ public final class PartitionStore implements AutoCloseable {
                 openFiles.removeEntry(partition.getFileId());
             }
         }
-        try {
-            PartitionFile.ByteRange range = rangeSelector.apply(entry.index());
-            return new FileSlice(
-                    entry.file(), partition.getFileId(), range.offset(), range.length());
-        } catch (RuntimeException e) {
-            entry.file().release();
-            throw e;
-        }
+        return new IndexedFile(
+                partition,
+                entry.index(),
+                new FileSlice(
+                        entry.file(), partition.getFileId(), 0, entry.index().getStoredBytes()));
     }
 
     /**

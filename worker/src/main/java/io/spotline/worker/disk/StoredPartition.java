@@ -17,6 +17,7 @@ public final class StoredPartition {
     private final long fileId;
     private final SharedFile file;
     private volatile PartitionInfo info;
+    private volatile long blockHash;
 
     /** {@code fileId} is the id of the attempt or transfer that wrote {@code file}. */
     StoredPartition(PartitionInfo info, long fileId, SharedFile file) {
@@ -37,6 +38,15 @@ public final class StoredPartition {
     /** Drops the reference from {@link PartitionStore#acquirePartition}. Can block. */
     public void releasePartition() {
         file.releaseFile();
+    }
+
+    /** Returns the hash that identifies the file's codeword, or 0 until it has been set. */
+    public long getBlockHash() {
+        return blockHash;
+    }
+
+    public void setBlockHash(long hash) {
+        blockHash = hash;
     }
 
     PartitionId getId() {

@@ -18,6 +18,9 @@ interface FetchProgress {
     /** Returns whether {@code slice}, whose holder is marked as slow, should be read elsewhere. */
     boolean hasBetterHolder(InputSlice slice);
 
+    /** Records whether the relay of {@code slice} lacked its stripe, or did not answer. */
+    void setStripeMissing(InputSlice slice, boolean isMissing);
+
     void failFetch(IOException cause);
 
     /** Sends the requests that are due, and detects completion. Call it after every event. */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class HolderQueue {
     private static final Logger LOG = LoggerFactory.getLogger(HolderQueue.class);
     private static final int MAX_RELAY_POLL_COUNT = 64;
+    private static final int MIN_SLICE_LIMIT = 64;
 
     private final FetchContext context;
     private final FetchProgress progress;
@@ -30,6 +31,9 @@ final class HolderQueue {
     private final Peer holder;
     private final boolean isRelay;
     private final Deque<InputSlice> queuedSlices = new ArrayDeque<>();
+
+    /** Follows the responses, so that a long queue is not listed again for each of them. */
+    private int maxSliceCount = ResponseEncoder.MAX_SLICE_COUNT;
 
     /** A slice to request from {@code relay}; with {@code isPoll}, again and after a delay. */
     record Redirection(InputSlice slice, Peer relay, boolean isPoll) {}
@@ -82,8 +86,8 @@ final class HolderQueue {
                         .setPriority(progress.getPriority())
                         .setMaxPayloadBytes(maxPayloadBytes);
         for (InputSlice slice : queuedSlices) {
-            PeerClient.addFile(request, slice.getId(), slice.getDigest());
-            if (request.getDigestsCount() == ResponseEncoder.MAX_SLICE_COUNT) {
+            slice.addToRequest(request);
+            if (request.getDigestsCount() == maxSliceCount) {
                 break;
             }
         }
@@ -98,6 +102,11 @@ final class HolderQueue {
     /** Stores the slices of {@code response}, and returns those that relays are to deliver. */
     List<Redirection> applyResponse(ReadResponse response, ByteBuf payload) {
         List<Redirection> redirections = new ArrayList<>();
+        maxSliceCount =
+                Math.clamp(
+                        2L * response.getSliceBytesCount(),
+                        MIN_SLICE_LIMIT,
+                        ResponseEncoder.MAX_SLICE_COUNT);
         Iterator<Peer> relays = response.getRelaysList().iterator();
         try {
             for (int index = 0; index < response.getSliceBytesCount(); index++) {
@@ -122,6 +131,7 @@ final class HolderQueue {
 
     private void receiveSlice(InputSlice slice, long sliceBytes, ByteBuf payload)
             throws IOException {
+        progress.setStripeMissing(slice, sliceBytes < 0);
         if (sliceBytes < 0) {
             failSlice(slice);
             return;
@@ -140,7 +150,7 @@ final class HolderQueue {
                 slice.getId(),
                 Identifiers.formatId(holder.getWorkerId()),
                 cause.getMessage());
-        if (!isRelay) {
+        if (!isRelay && !slice.readsStripe) {
             context.peers().requestVerification(holder, slice.getId(), slice.getDigest());
         }
         failSlice(slice);
@@ -154,6 +164,7 @@ final class HolderQueue {
     }
 
     void failSlices() {
+        queuedSlices.forEach(slice -> progress.setStripeMissing(slice, true));
         queuedSlices.forEach(this::failSlice);
         queuedSlices.clear();
     }

@@ -1,12 +1,15 @@
 package io.spotline.worker.shuffle;
 
+import io.spotline.protocol.GridColumns;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.SlowFetch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class InputFetch {
     private final LocationTable table;
     private final InputRange range;
+    private final Mode mode;
     private final int firstAssignedIndex;
+    private final RelaySelector relays;
     private final Progress progress = new Progress();
     private final SliceLoader loader;
     private final RequestScheduler requests;
@@ -35,6 +40,12 @@ public final class InputFetch {
     private int referenceCount = 1;
     private boolean isFinished;
 
+    private enum Mode {
+        DIRECT,
+        SHUFFLE,
+        BROADCAST
+    }
+
     /** The stage has been computed again, and its files cannot be mixed with the earlier ones. */
     public static final class OutdatedTableException extends IOException {
         private static final long serialVersionUID = 1L;
@@ -47,13 +58,19 @@ public final class InputFetch {
     /** Starts the fetch. The caller owns the first reference. */
     public static InputFetch startFetch(
             FetchContext context, LocationTable table, InputRange range, ReadPriority priority) {
-        return new InputFetch(context, table, range, priority, false).startRequests();
+        return new InputFetch(context, table, range, priority, Mode.DIRECT).startRequests();
+    }
+
+    /** Starts the fetch of a SHUFFLE input, which reads stripes if the table has any. */
+    public static InputFetch startShuffleFetch(
+            FetchContext context, LocationTable table, InputRange range, ReadPriority priority) {
+        return new InputFetch(context, table, range, priority, Mode.SHUFFLE).startRequests();
     }
 
     /** Starts the fetch of a range that many workers read; see {@link BroadcastRelay}. */
     public static InputFetch startBroadcastFetch(
             FetchContext context, LocationTable table, InputRange range, ReadPriority priority) {
-        return new InputFetch(context, table, range, priority, true).startRequests();
+        return new InputFetch(context, table, range, priority, Mode.BROADCAST).startRequests();
     }
 
     private InputFetch startRequests() {
@@ -67,7 +84,9 @@ public final class InputFetch {
             LocationTable table,
             InputRange range,
             ReadPriority priority,
-            boolean isBroadcast) {
+            Mode mode) {
+        this.mode = mode;
+        boolean isBroadcast = mode == Mode.BROADCAST;
         this.priority = priority;
         this.table = table;
         this.range = range;
@@ -77,7 +96,8 @@ public final class InputFetch {
                 new SliceLoader(
                         context, progress, range.getEndPartition() - range.getFirstPartition());
         requests = new RequestScheduler(context, progress, loader, isBroadcast);
-        assigner = new SliceAssigner(context, table, progress, loader, requests);
+        relays = new RelaySelector(context, table);
+        assigner = new SliceAssigner(context, table, relays, progress, loader, requests);
     }
 
     private boolean isAwaitingTable() {
@@ -85,14 +105,42 @@ public final class InputFetch {
     }
 
     private void createSlices() {
+        int columnCount =
+                mode == Mode.SHUFFLE && range.getFirstBucket() < range.getEndBucket()
+                        ? table.getColumnCount()
+                        : 0;
+        Map<InputSlice.Column, InputRange> rangesByColumn = cutRange(columnCount);
         int endRow = table.findFirstRow(range.getEndPartition());
         for (int row = table.findFirstRow(range.getFirstPartition()); row < endRow; row++) {
-            slices.add(new InputSlice(table, range, row));
+            for (Map.Entry<InputSlice.Column, InputRange> part : rangesByColumn.entrySet()) {
+                slices.add(new InputSlice(table, part.getValue(), part.getKey(), row));
+            }
         }
+        relays.setSliceCount(slices.size());
         for (int index = 0; index < slices.size(); index++) {
             assigner.addSlice(
                     slices.get(Math.floorMod((long) firstAssignedIndex + index, slices.size())));
         }
+    }
+
+    private Map<InputSlice.Column, InputRange> cutRange(int columnCount) {
+        if (columnCount == 0) {
+            return Map.of(new InputSlice.Column(0, 0), range);
+        }
+        Map<InputSlice.Column, InputRange> rangesByColumn = new LinkedHashMap<>();
+        for (int bucket = range.getFirstBucket(); bucket < range.getEndBucket(); ) {
+            int column = GridColumns.findColumn(range.getBucketCount(), columnCount, bucket);
+            int endBucket =
+                    Math.min(
+                            range.getEndBucket(),
+                            GridColumns.computeFirstBucket(
+                                    range.getBucketCount(), columnCount, column + 1));
+            rangesByColumn.put(
+                    new InputSlice.Column(column, columnCount),
+                    range.toBuilder().setFirstBucket(bucket).setEndBucket(endBucket).build());
+            bucket = endBucket;
+        }
+        return rangesByColumn;
     }
 
     /** Runs {@code listener} once the fetch has succeeded or failed, at once if it already has. */
@@ -207,6 +255,13 @@ public final class InputFetch {
         @Override
         public boolean hasBetterHolder(InputSlice slice) {
             return assigner.hasBetterHolder(slice);
+        }
+
+        @Override
+        public void setStripeMissing(InputSlice slice, boolean isMissing) {
+            if (slice.readsStripe) {
+                relays.setStripeMissing(slice, isMissing);
+            }
         }
 
         @Override

@@ -2,7 +2,9 @@ package io.spotline.worker.shuffle;
 
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ReadRequest;
+import io.spotline.protocol.message.StageKey;
 import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.ShardStore;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class InputSlice {
     final int row;
     final InputRange range;
+    final Column column;
     private final LocationTable table;
     private final PartitionId id;
     private final long digest;
@@ -22,12 +25,25 @@ final class InputSlice {
     boolean wasRedirected;
     boolean hasLeftSlowHolder;
     int relayPollCount;
+
+    /** Whether the current read is from the stripe on a relay of the grid. */
+    boolean readsStripe;
+
+    /** See {@link RelaySelector#setStripeMissing}. */
+    boolean isStripeMissing;
+
+    private long failedRelayId;
+
     private BroadcastRelay.@Nullable Offer offer;
 
     /** The workers that failed to deliver it since the last retry. */
     private List<Long> failedWorkerIds = List.of();
 
-    InputSlice(LocationTable table, InputRange range, int row) {
+    /** The column that has all buckets of a slice, unless {@code columnCount} is 0. */
+    record Column(int index, int columnCount) {}
+
+    InputSlice(LocationTable table, InputRange range, Column column, int row) {
+        this.column = column;
         this.table = table;
         this.range = range;
         this.row = row;
@@ -37,6 +53,24 @@ final class InputSlice {
 
     PartitionId getId() {
         return id;
+    }
+
+    StageKey getStage() {
+        return table.getStage();
+    }
+
+    ShardStore.ShardId getStripeId() {
+        return new ShardStore.ShardId(id.partitionIndex(), digest, column.index());
+    }
+
+    /** Lists this slice in {@code request}. */
+    void addToRequest(ReadRequest.Builder request) {
+        PeerClient.addFile(request, id, digest);
+        if (column.columnCount() > 0) {
+            request.addShardIndexes(readsStripe ? column.index() : -1)
+                    .addFirstBuckets(range.getFirstBucket())
+                    .addEndBuckets(range.getEndBucket());
+        }
     }
 
     long getDigest() {
@@ -57,7 +91,12 @@ final class InputSlice {
         return extent != null && 2 * receivedBytes > extent.length();
     }
 
+    /** Records the failure of the current read. */
     void addFailedWorker(long workerId) {
+        if (readsStripe) {
+            failedRelayId = workerId;
+            return;
+        }
         failedWorkerIds = new ArrayList<>(failedWorkerIds);
         failedWorkerIds.add(workerId);
     }
@@ -66,11 +105,16 @@ final class InputSlice {
         return failedWorkerIds.contains(workerId);
     }
 
+    boolean hasFailedOnRelay(long workerId) {
+        return failedRelayId == workerId;
+    }
+
     boolean hasFailedWorkers() {
-        return !failedWorkerIds.isEmpty();
+        return failedRelayId != 0 || !failedWorkerIds.isEmpty();
     }
 
     void clearFailedWorkers() {
+        failedRelayId = 0;
         failedWorkerIds = List.of();
     }
 

@@ -7,12 +7,14 @@ import io.spotline.protocol.message.StageKey;
 import io.spotline.worker.disk.PartitionId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digests and holders of one stage's files. A row is a partition or a run. Confined to the
- * worker loop.
+ * The digests, holders and relays of one stage's files. A row is a partition or a run. Confined to
+ * the worker loop.
  */
 public final class LocationTable {
     private final StageKey stage;
@@ -28,6 +30,14 @@ public final class LocationTable {
 
     private @Nullable Peer[] primaryHolders = {};
     private @Nullable Peer[] alternateHolders = {};
+
+    /** 0 unless the stage is striped. */
+    private int columnCount;
+
+    /** By row, as in {@code LocationUpdate.grid_rows}. */
+    private int[] gridRowNumbers = {};
+
+    private final Map<Integer, @Nullable Peer> relaysByCell = new HashMap<>();
 
     /** Creates an empty table, on which readers wait for the first full update. */
     public LocationTable(StageKey stage) {
@@ -56,6 +66,17 @@ public final class LocationTable {
             int row = isFull ? index : update.getPartitionIndexes(index);
             primaryHolders[row] = getPeer(update, update.getPrimaryHolders(index));
             alternateHolders[row] = getPeer(update, update.getAlternateHolders(index));
+            if (update.getGridRowsCount() > 0) {
+                gridRowNumbers[row] = update.getGridRows(index);
+            }
+        }
+        if (isFull || (update.getColumnCount() > 0 && update.getColumnCount() != columnCount)) {
+            columnCount = update.getColumnCount();
+            relaysByCell.clear();
+        }
+        for (int index = 0; index < update.getCellIndexesCount(); index++) {
+            relaysByCell.put(
+                    update.getCellIndexes(index), getPeer(update, update.getCellRelays(index)));
         }
     }
 
@@ -72,6 +93,7 @@ public final class LocationTable {
         taskIndexes = newTaskIndexes;
         primaryHolders = new Peer[digests.length];
         alternateHolders = new Peer[digests.length];
+        gridRowNumbers = new int[digests.length];
         if (isChanged) {
             List.copyOf(activeFetches).forEach(InputFetch::failAsOutdated);
         }
@@ -164,5 +186,24 @@ public final class LocationTable {
 
     @Nullable Peer getAlternateHolder(int row) {
         return alternateHolders[row];
+    }
+
+    int getColumnCount() {
+        return columnCount;
+    }
+
+    /**
+     * Returns whether the file of {@code slice} has stripes, and one of them has all its buckets.
+     */
+    boolean hasStripe(InputSlice slice) {
+        return slice.column.columnCount() == columnCount
+                && columnCount > 0
+                && gridRowNumbers[slice.row] > 0;
+    }
+
+    /** Requires {@link #hasStripe}. */
+    @Nullable Peer getRelay(InputSlice slice) {
+        return relaysByCell.get(
+                (gridRowNumbers[slice.row] - 1) * columnCount + slice.column.index());
     }
 }

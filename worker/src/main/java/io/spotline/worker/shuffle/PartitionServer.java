@@ -15,6 +15,7 @@ import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.ShardStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class PartitionServer implements AutoCloseable {
             Credentials credentials,
             int threadCount,
             PartitionStore partitions,
+            ShardStore shards,
             JarCache jars,
             BroadcastRelay relay,
             NetworkMeter networkMeter,
@@ -50,7 +52,7 @@ public final class PartitionServer implements AutoCloseable {
         transport = new Transport(credentials, "worker-server", threadCount);
         services =
                 new ResponseQueue.Services(
-                        new ResponseEncoder(partitions, jars, relay),
+                        new ResponseEncoder(partitions, shards, jars, relay),
                         peers,
                         networkMeter,
                         new AtomicLong());

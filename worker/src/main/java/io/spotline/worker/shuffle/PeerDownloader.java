@@ -10,8 +10,11 @@ import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
+import io.spotline.protocol.message.ShardHeader;
+import io.spotline.protocol.message.StageKey;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.ShardStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
@@ -53,6 +56,19 @@ public final class PeerDownloader {
                         request.toBuilder().setPriority(ReadPriority.READ_PRIORITY_COPY),
                         file)
                 .getComputeMicros();
+    }
+
+    public ShardHeader downloadShard(Peer relay, StageKey stage, ShardStore.ShardId id, Path file)
+            throws IOException {
+        ReadRequest.Builder request =
+                ReadRequest.newBuilder()
+                        .setKind(ReadKind.READ_KIND_SHARD)
+                        .setPriority(ReadPriority.READ_PRIORITY_TASK)
+                        .setStage(stage)
+                        .addPartitionIndexes(id.partitionIndex())
+                        .addDigests(id.digest())
+                        .addShardIndexes(id.shardIndex());
+        return downloadFile(relay, request, file).getShardHeader();
     }
 
     public void downloadJar(Peer peer, String sha256, Path file) throws IOException {

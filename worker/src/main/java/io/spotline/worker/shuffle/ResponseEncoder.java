@@ -10,9 +10,11 @@ import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ReadableSlice;
+import io.spotline.worker.disk.ShardStore;
 import io.spotline.worker.disk.StoredPartition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseEncoder {
     static final int MIN_PAYLOAD_BYTES = 64 << 10;
     static final int MAX_PAYLOAD_BYTES = 1 << 20;
-    static final int MAX_SLICE_COUNT = 256;
+    static final int MAX_SLICE_COUNT = 2048;
     private static final int FIXED_OVERHEAD_BYTES = 80;
+    private static final int SHARD_HEADER_BYTES = 512;
     // Per slice: its length, and a relay whose host name has up to 255 characters.
     static final int MAX_OVERHEAD_BYTES = FIXED_OVERHEAD_BYTES + 300 * MAX_SLICE_COUNT;
     static final long ABSENT = -1;
@@ -38,6 +41,7 @@ final class ResponseEncoder {
     static final long PENDING = -3;
 
     private final PartitionStore partitions;
+    private final ShardStore shards;
     private final JarCache jars;
     private final BroadcastRelay relay;
 
@@ -51,7 +55,9 @@ final class ResponseEncoder {
 
     private record Unavailable(long code) implements Answer {}
 
-    ResponseEncoder(PartitionStore partitions, JarCache jars, BroadcastRelay relay) {
+    ResponseEncoder(
+            PartitionStore partitions, ShardStore shards, JarCache jars, BroadcastRelay relay) {
+        this.shards = shards;
         this.partitions = partitions;
         this.jars = jars;
         this.relay = relay;
@@ -59,11 +65,21 @@ final class ResponseEncoder {
 
     /** Throws a {@link RuntimeException} for a malformed request. */
     ByteBuf encodeResponse(ReadRequest request, int maxPayloadBytes, ByteBufAllocator allocator) {
+        if (request.getKind() == ReadKind.READ_KIND_STORE_SHARDS) {
+            return storeChunks(request, allocator);
+        }
         List<Answer> answers = new ArrayList<>();
         try {
             int payloadLimit = Math.clamp(request.getMaxPayloadBytes(), 1, maxPayloadBytes);
             int payloadBytes = selectAnswers(request, payloadLimit, answers);
-            ByteBuf frame = startFrame(allocator, payloadBytes + 10 * answers.size());
+            ByteBuf frame =
+                    startFrame(
+                            allocator,
+                            payloadBytes
+                                    + 10 * answers.size()
+                                    + (request.getKind() == ReadKind.READ_KIND_SHARD
+                                            ? SHARD_HEADER_BYTES
+                                            : 0));
             return finishFrame(frame, readChunks(request, answers, frame));
         } finally {
             for (Answer answer : answers) {
@@ -72,6 +88,15 @@ final class ResponseEncoder {
                 }
             }
         }
+    }
+
+    private ByteBuf storeChunks(ReadRequest request, ByteBufAllocator allocator) {
+        BitSet storedChunks = shards.storeChunks(request);
+        ReadResponse.Builder response = ReadResponse.newBuilder().setCallId(request.getCallId());
+        for (int index = 0; index < request.getShardChunksCount(); index++) {
+            response.addSliceBytes(storedChunks.get(index) ? 0 : ABSENT);
+        }
+        return finishFrame(startFrame(allocator, request.getShardChunksCount()), response);
     }
 
     /** Returns a frame with room for {@code contentBytes} and the fixed fields of a response. */
@@ -142,12 +167,10 @@ final class ResponseEncoder {
 
     private @Nullable ReadableSlice openSlice(ReadRequest request, int sliceIndex) {
         return switch (request.getKind()) {
-            case READ_KIND_BUCKETS ->
-                    partitions.openBuckets(
-                            getPartitionId(request, sliceIndex),
-                            request.getDigests(sliceIndex),
-                            request.getFirstBucket(),
-                            request.getEndBucket());
+            case READ_KIND_BUCKETS -> openBuckets(request, sliceIndex);
+            case READ_KIND_SHARD ->
+                    shards.openShard(
+                            request.getStage(), ShardStore.getShardId(request, sliceIndex));
             case READ_KIND_RELAYED -> relay.findOffer(getSliceKey(request, sliceIndex));
             case READ_KIND_WHOLE_FILE ->
                     partitions.openWholeFile(
@@ -163,9 +186,31 @@ final class ResponseEncoder {
                 startVerification(request, sliceIndex);
                 yield null;
             }
-            case UNRECOGNIZED ->
+            case READ_KIND_STORE_SHARDS, UNRECOGNIZED ->
                     throw new IllegalArgumentException("unknown kind=" + request.getKindValue());
         };
+    }
+
+    private @Nullable ReadableSlice openBuckets(ReadRequest request, int sliceIndex) {
+        boolean hasRanges = request.getFirstBucketsCount() > 0;
+        int firstBucket =
+                hasRanges ? request.getFirstBuckets(sliceIndex) : request.getFirstBucket();
+        int endBucket = hasRanges ? request.getEndBuckets(sliceIndex) : request.getEndBucket();
+        return readsShard(request, sliceIndex)
+                ? shards.openBuckets(
+                        request.getStage(),
+                        ShardStore.getShardId(request, sliceIndex),
+                        firstBucket,
+                        endBucket)
+                : partitions.openBuckets(
+                        getPartitionId(request, sliceIndex),
+                        request.getDigests(sliceIndex),
+                        firstBucket,
+                        endBucket);
+    }
+
+    private static boolean readsShard(ReadRequest request, int sliceIndex) {
+        return request.getShardIndexesCount() > 0 && request.getShardIndexes(sliceIndex) >= 0;
     }
 
     private ReadResponse.Builder readChunks(
@@ -200,7 +245,8 @@ final class ResponseEncoder {
                     chunk.startOffset(),
                     frame.internalNioBuffer(frame.writerIndex(), chunk.length()));
         } catch (IOException _) {
-            if (request.getKind() == ReadKind.READ_KIND_BUCKETS
+            if ((request.getKind() == ReadKind.READ_KIND_BUCKETS
+                            && !readsShard(request, sliceIndex))
                     || request.getKind() == ReadKind.READ_KIND_WHOLE_FILE) {
                 startVerification(request, sliceIndex);
             }
@@ -209,6 +255,9 @@ final class ResponseEncoder {
         }
         frame.writerIndex(frame.writerIndex() + chunk.length());
         response.addSliceBytes(slice.length());
+        if (slice instanceof ShardStore.OpenShard shard) {
+            response.setShardHeader(shard.header());
+        }
         if (sliceIndex == 0) {
             response.setFileId(slice.fileId()).setStartOffset(chunk.startOffset());
         }

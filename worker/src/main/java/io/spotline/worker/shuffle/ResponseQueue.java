@@ -135,7 +135,12 @@ final class ResponseQueue {
                             .encodeResponse(
                                     pending.request, getMaxPayloadBytes(pending), context.alloc());
             batchBytes += frame.readableBytes();
-            services.networkMeter().addResponse(frame.readableBytes());
+            services.networkMeter()
+                    .addResponse(
+                            frame.readableBytes()
+                                    + (pending.request.getShardChunksCount() == 0
+                                            ? 0
+                                            : pending.request.getSerializedSize()));
             lastWrite = writeResponse(pending, frame);
         } while (batchBytes < maxBatchBytes && !permittedRequests.isEmpty() && !isCopyNext());
         isWriting = true;

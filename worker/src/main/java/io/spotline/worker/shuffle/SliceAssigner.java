@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses where each slice of one fetch is read: on this worker, or from one of its holders. A
- * slice whose holders have all failed is retried after a delay. Confined to the worker loop.
+ * Chooses where each slice of one fetch is read: on this worker, from its relay, or from one of its
+ * holders. A slice whose sources have all failed is retried after a delay. Confined to the worker
+ * loop.
  */
 final class SliceAssigner {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -18,6 +19,7 @@ final class SliceAssigner {
 
     private final FetchContext context;
     private final LocationTable table;
+    private final RelaySelector relays;
     private final FetchProgress progress;
     private final SliceLoader loader;
     private final RequestScheduler requests;
@@ -28,11 +30,13 @@ final class SliceAssigner {
     SliceAssigner(
             FetchContext context,
             LocationTable table,
+            RelaySelector relays,
             FetchProgress progress,
             SliceLoader loader,
             RequestScheduler requests) {
         this.context = context;
         this.table = table;
+        this.relays = relays;
         this.progress = progress;
         this.loader = loader;
         this.requests = requests;
@@ -57,21 +61,28 @@ final class SliceAssigner {
         isAssignmentDue = false;
         List<InputSlice> waitingSlices = new ArrayList<>();
         List<InputSlice> localSlices = new ArrayList<>();
+        // Whether a slice waits for its relay depends on how many lack one.
+        unassignedSlices.forEach(relays::findRelay);
         for (InputSlice slice : unassignedSlices) {
-
+            slice.readsStripe = false;
             if (isLocal(slice)) {
                 slice.withdrawOffer();
                 localSlices.add(slice);
                 continue;
             }
-            Peer holder = selectHolder(slice);
-            if (holder != null) {
-                requests.assignToHolder(slice, holder);
-            } else {
+            Peer relay = selectRelay(slice);
+            slice.readsStripe = relay != null;
+            boolean awaitsRefill = relay == null && relays.awaitsRefill(slice);
+            Peer source = relay != null || awaitsRefill ? relay : selectHolder(slice);
+            if (source == null) {
                 waitingSlices.add(slice);
-                if (slice.hasFailedWorkers()) {
+                if (awaitsRefill || slice.hasFailedWorkers()) {
                     scheduleRetry();
                 }
+            } else if (source.getWorkerId() == context.workerId()) {
+                localSlices.add(slice);
+            } else {
+                requests.assignToHolder(slice, source);
             }
         }
         unassignedSlices = waitingSlices;
@@ -85,8 +96,18 @@ final class SliceAssigner {
         if (slice.hasLeftSlowHolder || slice.isMostlyReceived()) {
             return false;
         }
-        Peer holder = selectHolder(slice);
-        return (holder != null && !context.peers().isPeerSuspect(holder)) || isLocal(slice);
+        return isHealthy(selectHolder(slice))
+                || isHealthy(relays.findRelay(slice))
+                || isLocal(slice);
+    }
+
+    private boolean isHealthy(@Nullable Peer peer) {
+        return peer != null && !context.peers().isPeerSuspect(peer);
+    }
+
+    private @Nullable Peer selectRelay(InputSlice slice) {
+        Peer relay = relays.findRelay(slice);
+        return relay == null || isHealthy(relay) || !isHealthy(selectHolder(slice)) ? relay : null;
     }
 
     // If the table is wrong about this worker, the failed read reports that to the leader.

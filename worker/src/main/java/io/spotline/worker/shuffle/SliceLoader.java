@@ -59,7 +59,9 @@ final class SliceLoader {
                     }
                     progress.addVerifiedSlices(
                             localSlices.size() - result.unreadableSlices().size());
+                    localSlices.forEach(slice -> progress.setStripeMissing(slice, false));
                     for (InputSlice slice : result.unreadableSlices()) {
+                        progress.setStripeMissing(slice, true);
                         slice.addFailedWorker(context.workerId());
                         progress.unassignSlice(slice);
                     }
@@ -67,20 +69,27 @@ final class SliceLoader {
     }
 
     private boolean readLocalSlice(InputSlice slice) throws IOException {
-        long digest = slice.getDigest();
+        int firstBucket = slice.range.getFirstBucket();
+        int endBucket = slice.range.getEndBucket();
         try (FileSlice fileSlice =
-                context.partitions()
-                        .openBuckets(
-                                slice.getId(),
-                                digest,
-                                slice.range.getFirstBucket(),
-                                slice.range.getEndBucket())) {
+                slice.readsStripe
+                        ? context.shards()
+                                .openBuckets(
+                                        slice.getStage(),
+                                        slice.getStripeId(),
+                                        firstBucket,
+                                        endBucket)
+                        : context.partitions()
+                                .openBuckets(
+                                        slice.getId(), slice.getDigest(), firstBucket, endBucket)) {
             if (fileSlice != null) {
                 slice.extent = buffer.readLocalSlice(fileSlice);
             }
             return fileSlice != null;
         } catch (CorruptPartitionException _) {
-            context.partitions().startVerification(slice.getId(), digest);
+            if (!slice.readsStripe) {
+                context.partitions().startVerification(slice.getId(), slice.getDigest());
+            }
             return false;
         }
     }

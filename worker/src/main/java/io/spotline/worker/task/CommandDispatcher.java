@@ -9,6 +9,8 @@ import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Relays;
+import io.spotline.protocol.message.ShardOrder;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
@@ -69,9 +71,14 @@ public final class CommandDispatcher {
         return !jobsById.isEmpty();
     }
 
-    /** Adds the jobs, the running tasks and the inventory to {@code registration}. */
+    /**
+     * Adds the jobs, the running tasks and the inventories to {@code registration}, which replaces
+     * the reports that wait for relays.
+     */
     public void describeState(
             Registration.Builder registration, List<CompletedStages> completedStages) {
+        services.shardSender().endWaits();
+        registration.addAllShardInventories(context.shards().listShards());
         List<PartitionInfo> partitions = context.partitions().listPartitions();
         // Adopted partitions belong to jobs that were started on the previous JVM only.
         Stream.concat(
@@ -111,7 +118,9 @@ public final class CommandDispatcher {
                         message.getDeletedPartitionsList().stream()
                                 .map(PartitionId::fromKey)
                                 .toList());
+        message.getDeletedShardsList().forEach(context.shards()::deleteStage);
         message.getTasksList().forEach(this::startTask);
+        message.getShardOrdersList().forEach(this::applyShardOrder);
         message.getTransfersList().forEach(this::startTransfer);
         message.getSplitsList()
                 .forEach(
@@ -152,11 +161,13 @@ public final class CommandDispatcher {
 
     private void endJob(long jobId) {
         context.partitions().deleteJob(jobId);
+        context.shards().deleteJob(jobId);
         WorkerJob job = jobsById.remove(jobId);
         if (job == null) {
             return;
         }
         job.endJob();
+        services.shardSender().removeJob(jobId);
         for (Map.Entry<Long, TaskAttempt> entry : Map.copyOf(attemptsById).entrySet()) {
             if (entry.getValue().getJob() == job) {
                 attemptsById.remove(entry.getKey());
@@ -176,6 +187,7 @@ public final class CommandDispatcher {
         if (!jobsById.containsKey(jobId)) {
             WorkerJob job = new WorkerJob(services, start, this::refuseAttempts);
             jobsById.put(jobId, job);
+            context.shards().addJob(jobId);
             if (loadsJob) {
                 // A failure is reported by the first task, which loads the job again.
                 job.loadJob(_ -> {});
@@ -217,9 +229,23 @@ public final class CommandDispatcher {
             TaskAttempt attempt =
                     new TaskAttempt(services, job, spec, () -> attemptsById.remove(attemptId));
             attemptsById.put(attemptId, attempt);
+            markRelaysAlive(spec.getRelays());
             attempt.startAttempt();
             job.recordLoadSuspect(attempt.describeTask());
         }
+    }
+
+    private void applyShardOrder(ShardOrder order) {
+        WorkerJob job =
+                order.getKeysCount() == 0 ? null : jobsById.get(order.getKeys(0).getJobId());
+        if (job != null) {
+            markRelaysAlive(order.getRelays());
+            services.shardSender().applyOrder(order, job::reportEvent);
+        }
+    }
+
+    private void markRelaysAlive(Relays relays) {
+        relays.getPeersList().forEach(peer -> context.peers().markPeerAlive(peer.getWorkerId()));
     }
 
     private void startTransfer(Transfer spec) {

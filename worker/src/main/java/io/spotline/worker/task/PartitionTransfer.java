@@ -20,6 +20,7 @@ import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.StoredPartition;
 import io.spotline.worker.shuffle.PeerDownloader;
+import io.spotline.worker.stripe.ShardDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
@@ -28,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One COPY, RESTORE or UPLOAD. The bytes move on a pool thread, and the loop records the result.
+ * One COPY, RESTORE, UPLOAD or DECODE. The bytes move on a pool thread, and the loop records the
+ * result.
  */
 final class PartitionTransfer implements DiskMonitor.FileWriter {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionTransfer.class);
@@ -39,6 +41,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private final Transfer transfer;
     private final PartitionId id;
     private final Path downloadFile;
+    private final Path shardDirectory;
     private final Cancellation cancellation = new Cancellation();
     private boolean isFinished;
 
@@ -52,6 +55,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         partitions = services.fetchContext().partitions();
         id = PartitionId.fromKey(transfer.getKey());
         downloadFile = partitions.allocateFile(id);
+        shardDirectory = services.fetchContext().directory().allocatePath("decode", "");
     }
 
     @Override
@@ -81,7 +85,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
 
     @Override
     public LongSupplier createSizeProbe() {
-        return downloadFile.toFile()::length;
+        return transfer.getKind() == TransferKind.TRANSFER_KIND_DECODE
+                ? () -> downloadFile.toFile().length() + DataDirectory.measureTree(shardDirectory)
+                : downloadFile.toFile()::length;
     }
 
     @Override
@@ -153,7 +159,14 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         boolean isCopy = transfer.getKind() == TransferKind.TRANSFER_KIND_COPY;
         long startNanos = services.networkMeter().getThreadNanos();
         try {
-            long computeMicros = isCopy ? copyFromPeer(file) : restoreFromStore(file);
+            long computeMicros =
+                    switch (transfer.getKind()) {
+                        case TRANSFER_KIND_COPY -> copyFromPeer(file);
+                        case TRANSFER_KIND_DECODE ->
+                                ShardDecoder.decodeFile(
+                                        services.fetchContext(), transfer, shardDirectory, file);
+                        default -> restoreFromStore(file);
+                    };
             PartitionInfo info =
                     StoredPartition.verifyFile(file, transfer.getDigest()).toBuilder()
                             .setKey(transfer.getKey())
@@ -166,7 +179,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                 .setInputDigests(transfer.getInputDigests())
                                 .build();
             }
-            if (isCopy) {
+            if (transfer.getKind() != TransferKind.TRANSFER_KIND_RESTORE) {
                 services.networkMeter().addStoringTime(startNanos);
             }
             return createSuccess(info, file);

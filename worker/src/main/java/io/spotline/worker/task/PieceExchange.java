@@ -9,7 +9,6 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
-import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.shuffle.FetchContext;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PieceExchange implements RangeEnvironment {
     private final FetchContext context;
-    private final EventSink events;
+
     private final WorkerJob job;
     private final TaskSpec spec;
     private final AttemptOutputs outputs;
@@ -74,7 +73,7 @@ final class PieceExchange implements RangeEnvironment {
             SourceInput source,
             Listener listener) {
         context = services.fetchContext();
-        events = services.events();
+
         slotCount = services.slots().getSlotCount();
         this.job = job;
         this.spec = spec;
@@ -131,7 +130,7 @@ final class PieceExchange implements RangeEnvironment {
             }
             WorkerEvent.Builder event = WorkerEvent.newBuilder();
             event.getPieceStoredBuilder().setAttemptId(spec.getAttemptId()).setPiece(stored);
-            events.reportEvent(event);
+            outputs.publishFile(stored, event);
             firstUnstoredPosition = piece.getPieceRange().getEnd();
         } catch (IOException e) {
             listener.abortAttempt(e);

@@ -102,7 +102,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         stage = job.getStage(spec.getKey().getStageIndex());
         this.spec = Positions.restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
-        outputs = new AttemptOutputs(services, spec);
+        outputs = new AttemptOutputs(services, job, spec);
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
                 memory.getBudgetBytes()
@@ -209,7 +209,8 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         if (!areInputsFetched) {
             areInputsFetched = true;
             reportSlowFetch();
-            reportEvent(WorkerEvent.newBuilder().setInputsFetchedAttemptId(spec.getAttemptId()));
+            job.reportEvent(
+                    WorkerEvent.newBuilder().setInputsFetchedAttemptId(spec.getAttemptId()));
         }
         LoadedJob code = loadedJob;
         if (code != null && prefetchThreadCount == 0) {
@@ -243,7 +244,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                     .filter(request -> request.getRequestMicros() >= SLOW_REQUEST_MICROS)
                     .map(request -> request.toBuilder().setAttemptId(spec.getAttemptId()))
                     .ifPresent(
-                            request -> reportEvent(WorkerEvent.newBuilder().setSlowFetch(request)));
+                            request ->
+                                    job.reportEvent(
+                                            WorkerEvent.newBuilder().setSlowFetch(request)));
         }
     }
 
@@ -267,7 +270,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     }
 
     private void reportStart() {
-        reportEvent(WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId()));
+        job.reportEvent(WorkerEvent.newBuilder().setStartedAttemptId(spec.getAttemptId()));
         if (divider != null) {
             divider.startReports();
         }
@@ -278,7 +281,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
      */
     void checkActivity(Duration interval) {
         if (computeEnvironment != null && computeEnvironment.pollActivity()) {
-            reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
+            job.reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
             hangDetector.resetTimeouts();
         } else if (findJobThread() == null) {
             hangDetector.resetTimeouts();
@@ -331,7 +334,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 .setKind(FailureKind.FAILURE_KIND_TASK)
                 .setFailure(failure.setInput("partition " + spec.getKey().getPartitionIndex()))
                 .setComputeMicros(describeTask().getSlotMicros());
-        reportEvent(event);
+        job.reportEvent(event);
         finishListener.run();
         cancelAttempt();
     }
@@ -358,7 +361,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 && !WorkerJob.isShared(stage.getInputs(stage.getInputsCount() - fetches.size()))) {
             fetches.removeFirst().releaseFetch();
         }
-        reportEvent(WorkerEvent.newBuilder().setAwaitingPiecesAttemptId(spec.getAttemptId()));
+        job.reportEvent(WorkerEvent.newBuilder().setAwaitingPiecesAttemptId(spec.getAttemptId()));
     }
 
     @Override
@@ -376,7 +379,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
             phase = Phase.UPLOADING;
-            reportEvent(WorkerEvent.newBuilder().setPublishingAttemptId(spec.getAttemptId()));
+            job.reportEvent(WorkerEvent.newBuilder().setPublishingAttemptId(spec.getAttemptId()));
             runStep(() -> uploadPart(info), this::finishAttempt);
         } else {
             finishAttempt(outcome);
@@ -554,18 +557,16 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         releaseInputs();
         finishListener.run();
         job.reportSourceRead(job.getSourceReads().takeBytes());
-        reportEvent(event);
+        if (event.hasTaskSucceeded()) {
+            outputs.publishFile(event.getTaskSucceeded().getPartition(), event);
+        } else {
+            outputs.reportFailure(event);
+        }
         job.removeAttempt();
     }
 
     private long measureMicrosSinceLease() {
         return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - leaseNanos);
-    }
-
-    private void reportEvent(WorkerEvent.Builder event) {
-        if (!job.isEnded()) {
-            services.events().reportEvent(event);
-        }
     }
 
     private void releaseInputs() {

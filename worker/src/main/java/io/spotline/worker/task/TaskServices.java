@@ -8,6 +8,7 @@ import io.spotline.worker.process.CrashRecord;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PeerDownloader;
+import io.spotline.worker.stripe.ShardSender;
 
 /** The parts of a worker that all its jobs share. */
 public record TaskServices(
@@ -20,6 +21,7 @@ public record TaskServices(
         JvmOwnership ownership,
         CrashRecord crashRecord,
         NetworkMeter networkMeter,
+        ShardSender shardSender,
         Compression compression) {
     WorkerLoop getLoop() {
         return fetchContext.loop();

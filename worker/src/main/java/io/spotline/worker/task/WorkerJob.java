@@ -125,6 +125,13 @@ final class WorkerJob {
         }
     }
 
+    /** Drops {@code event} if the job has ended. */
+    void reportEvent(WorkerEvent.Builder event) {
+        if (!isEnded) {
+            services.events().reportEvent(event);
+        }
+    }
+
     JobDefinition getDefinition() {
         return start.getDefinition();
     }
@@ -252,6 +259,9 @@ final class WorkerJob {
             return emptyFetch.retainFetch();
         }
         LocationTable table = getTable(input.getStageIndex());
+        if (input.getKind() == InputKind.INPUT_KIND_SHUFFLE) {
+            return InputFetch.startShuffleFetch(services.fetchContext(), table, range, priority);
+        }
         if (!isShared(input)) {
             return InputFetch.startFetch(services.fetchContext(), table, range, priority);
         }

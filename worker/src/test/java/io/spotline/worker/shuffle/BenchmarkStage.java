@@ -16,6 +16,7 @@ import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.disk.ShardStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -52,6 +53,7 @@ final class BenchmarkStage implements AutoCloseable {
                                 credentials,
                                 1,
                                 holder,
+                                new ShardStore(loop, holder),
                                 new JarCache(directory),
                                 new BroadcastRelay(),
                                 new NetworkMeter(),
@@ -77,6 +79,7 @@ final class BenchmarkStage implements AutoCloseable {
                         loop,
                         directory,
                         new PartitionStore(loop, _ -> {}, directory, 0),
+                        new ShardStore(loop, holder),
                         peers,
                         new BroadcastRelay(),
                         new MemoryPool(256 << 20));

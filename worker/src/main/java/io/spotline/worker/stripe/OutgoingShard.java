@@ -1,0 +1,61 @@
+package io.spotline.worker.stripe;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.spotline.protocol.message.ShardChunk;
+import io.spotline.worker.disk.FileSlice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32C;
+
+/** One shard on its way to one relay. One thread at a time reads its chunks, in order. */
+final class OutgoingShard {
+    final ShardUpload upload;
+    final int shardIndex;
+    private final EncodedFile.Shard shard;
+    private final long uploadId = ThreadLocalRandom.current().nextLong();
+    private final CRC32C checksum = new CRC32C();
+    private long offset;
+
+    OutgoingShard(ShardUpload upload, int shardIndex, EncodedFile.Shard shard) {
+        this.upload = upload;
+        this.shardIndex = shardIndex;
+        this.shard = shard;
+    }
+
+    long getShardBytes() {
+        return shard.header().getShardBytes();
+    }
+
+    long getUnreadBytes() {
+        return getShardBytes() - offset;
+    }
+
+    int getHeaderBytes() {
+        return offset == 0 ? shard.header().getSerializedSize() : 0;
+    }
+
+    ShardChunk readChunk(int maxBytes) throws IOException {
+        byte[] data = new byte[(int) Math.min(maxBytes, getUnreadBytes())];
+        long rangeOffset = offset;
+        int position = 0;
+        for (FileSlice range : shard.ranges()) {
+            int byteCount = Math.clamp(range.length() - rangeOffset, 0, data.length - position);
+            range.readFully(rangeOffset, ByteBuffer.wrap(data, position, byteCount));
+            position += byteCount;
+            rangeOffset = Math.max(0, rangeOffset - range.length());
+        }
+        checksum.update(data);
+        ShardChunk.Builder chunk =
+                ShardChunk.newBuilder()
+                        .setUploadId(uploadId)
+                        .setOffset(offset)
+                        .setData(UnsafeByteOperations.unsafeWrap(data))
+                        .setChecksum((int) checksum.getValue());
+        if (offset == 0) {
+            chunk.setHeader(shard.header());
+        }
+        offset += data.length;
+        return chunk.build();
+    }
+}

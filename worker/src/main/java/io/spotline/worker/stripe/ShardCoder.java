@@ -1,0 +1,86 @@
+package io.spotline.worker.stripe;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.worker.disk.FileSlice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Applies the erasure code to ranges of files, one window at a time. */
+final class ShardCoder {
+    private static final int TOTAL_WINDOW_BYTES = 2 << 20;
+    private static final int COPY_BUFFER_BYTES = 256 << 10;
+
+    @FunctionalInterface
+    private interface ChunkConsumer {
+        void acceptChunk(long offset, ByteBuffer chunk) throws IOException;
+    }
+
+    private ShardCoder() {}
+
+    /**
+     * Fills {@code outputs} with the product of {@code matrix} and {@code inputs}. An input
+     * continues with zeros after its end.
+     */
+    static void multiplySlices(int[][] matrix, List<FileSlice> inputs, List<FileSlice> outputs)
+            throws IOException {
+        long length = outputs.stream().mapToLong(FileSlice::length).max().orElse(0);
+        if (length == 0) {
+            return;
+        }
+        long maxWindowBytes =
+                Math.min(length, TOTAL_WINDOW_BYTES / (inputs.size() + outputs.size()));
+        int windowBytes =
+                (int) Math.ceilDiv(maxWindowBytes, MatrixMultiplier.TILE_BYTES)
+                        * MatrixMultiplier.TILE_BYTES;
+        byte[][] inputWindows = new byte[inputs.size()][windowBytes];
+        byte[][] outputWindows = new byte[outputs.size()][windowBytes];
+        MatrixMultiplier multiplier = new MatrixMultiplier(matrix, inputs.size());
+        for (long offset = 0; offset < length; offset += windowBytes) {
+            for (int index = 0; index < inputWindows.length; index++) {
+                int byteCount = Math.clamp(inputs.get(index).length() - offset, 0, windowBytes);
+                inputs.get(index)
+                        .readFully(offset, ByteBuffer.wrap(inputWindows[index], 0, byteCount));
+                Arrays.fill(inputWindows[index], byteCount, windowBytes, (byte) 0);
+            }
+            multiplier.multiplyArrays(
+                    inputWindows, outputWindows, (int) Math.min(windowBytes, length - offset));
+            for (int index = 0; index < outputWindows.length; index++) {
+                int byteCount = Math.clamp(outputs.get(index).length() - offset, 0, windowBytes);
+                outputs.get(index)
+                        .writeFully(offset, ByteBuffer.wrap(outputWindows[index], 0, byteCount));
+            }
+        }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // readChunks wraps a whole array.
+    static long hashSlice(FileSlice slice) throws IOException {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        readChunks(slice, (_, chunk) -> hash.putBytes(chunk.array(), 0, chunk.limit()));
+        return hash.getAsLong();
+    }
+
+    static int computeChecksum(FileSlice slice) throws IOException {
+        CRC32C checksum = new CRC32C();
+        readChunks(slice, (_, chunk) -> checksum.update(chunk));
+        return (int) checksum.getValue();
+    }
+
+    static void copySlice(FileSlice source, FileSlice target) throws IOException {
+        readChunks(source, target::writeFully);
+    }
+
+    private static void readChunks(FileSlice slice, ChunkConsumer consumer) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, slice.length())];
+        for (long offset = 0; offset < slice.length(); offset += buffer.length) {
+            ByteBuffer chunk =
+                    ByteBuffer.wrap(
+                            buffer, 0, (int) Math.min(buffer.length, slice.length() - offset));
+            slice.readFully(offset, chunk);
+            consumer.acceptChunk(offset, chunk.flip());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.spotline.worker.stripe;
+
+import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.execution.partition.PartitionIndexer;
+import io.spotline.protocol.message.Codeword;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.FileSlice;
+import io.spotline.worker.shuffle.FetchContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Restores a file from its shards, on the calling thread. */
+public final class ShardDecoder {
+    private ShardDecoder() {}
+
+    /**
+     * Writes the file of a DECODE {@code transfer}, and returns its compute time in microseconds.
+     * The caller verifies {@code file}, and deletes it after a failure.
+     *
+     * @param shardDirectory exists only during the call
+     * @throws CorruptPartitionException if too few valid shards exist
+     */
+    public static long decodeFile(
+            FetchContext context, Transfer transfer, Path shardDirectory, Path file)
+            throws IOException {
+        SortedMap<Integer, FileSlice> shardsByIndex = new TreeMap<>();
+        try {
+            ShardCollector.Shards shards =
+                    new ShardCollector(context, transfer, Files.createDirectory(shardDirectory))
+                            .collectShards();
+            for (Map.Entry<Integer, Path> entry : shards.files().entrySet()) {
+                shardsByIndex.put(entry.getKey(), FileSlice.openFile(entry.getValue()));
+            }
+            Codeword codeword = shards.header().getCodeword();
+            try (FileSlice blocks = FileSlice.createFile(file, shards.layout().getBlockBytes())) {
+                restoreBlocks(shards.layout(), shardsByIndex, blocks);
+                if (ShardCoder.hashSlice(blocks) != codeword.getBlockHash()) {
+                    throw new CorruptPartitionException(
+                            "the decoded blocks have an incorrect hash");
+                }
+            }
+            PartitionIndexer.appendTrailer(
+                    file,
+                    codeword.getBucketCount(),
+                    transfer.getDigest(),
+                    codeword.getRecordCount());
+            return shards.header().getComputeMicros();
+        } finally {
+            shardsByIndex.values().forEach(FileSlice::close);
+            DataDirectory.deleteTree(shardDirectory);
+        }
+    }
+
+    private static void restoreBlocks(
+            CodewordLayout layout, SortedMap<Integer, FileSlice> shardsByIndex, FileSlice blocks)
+            throws IOException {
+        for (Map.Entry<Integer, FileSlice> entry :
+                shardsByIndex.headMap(layout.getDataCount()).entrySet()) {
+            ShardCoder.copySlice(entry.getValue(), layout.getStripe(blocks, entry.getKey()));
+        }
+        List<Integer> inputIndexes =
+                shardsByIndex.keySet().stream().limit(layout.getDataCount()).toList();
+        List<Integer> missingIndexes =
+                IntStream.range(0, layout.getDataCount())
+                        .filter(index -> !shardsByIndex.containsKey(index))
+                        .boxed()
+                        .toList();
+        ShardCoder.multiplySlices(
+                ReedSolomon.createDecodingMatrix(inputIndexes, missingIndexes),
+                shardsByIndex.values().stream().limit(layout.getDataCount()).toList(),
+                missingIndexes.stream().map(index -> layout.getCodedPart(blocks, index)).toList());
+        for (Map.Entry<Integer, FileSlice> entry : shardsByIndex.entrySet()) {
+            if (layout.isCarrier(entry.getKey())) {
+                for (int index : missingIndexes) {
+                    ShardCoder.copySlice(
+                            layout.getCarriedOverflow(entry.getValue(), index),
+                            layout.getOverflow(blocks, index));
+                }
+                return;
+            }
+        }
+    }
+}
