@@ -110,7 +110,7 @@ class JvmStateIT extends WorkerFaultFixture {
 
         Submission changingJob = submitAction(Action.CHANGE_BY_REFLECTION, 1);
 
-        awaitLogMessage(changingJob, "dedicated JVMs");
+        awaitLogMessage(changingJob, "waits for a worker");
         releaseAction(Action.NONE);
         assertOutput(otherJob, DEFAULT_LINE);
         assertOutput(changingJob, "01 Jan. 00:00 1.234,5 UTF-8 null");

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class JvmAllocator {
     private final Map<Long, Member> membersByWorkerId = new LinkedHashMap<>();
 
     private final Map<Long, Integer> demandsByOwnerId = new HashMap<>();
+    private final Set<Long> waitingJobIds = new HashSet<>();
     private boolean isActive;
     private long nextScanMicros;
     private long nextExchangeMicros;
@@ -133,6 +135,7 @@ public final class JvmAllocator {
         updateMembers();
         Map<Long, Group> groups = createGroups();
         demandsByOwnerId.keySet().retainAll(groups.keySet());
+        waitingJobIds.retainAll(jobsById.keySet());
         if (groups.size() == 1
                 && fleet.getWorkers().stream().allMatch(worker -> worker.jvmOwnerJobId == SHARED)) {
             isActive = false;
@@ -141,6 +144,7 @@ public final class JvmAllocator {
             return;
         }
         assignTargets(groups.values());
+        groups.values().forEach(this::logWaitingJobs);
         Group sharedGroup = Objects.requireNonNull(groups.get(SHARED));
         for (Group donor : groups.values()) {
             for (Group group : groups.values()) {
@@ -220,6 +224,19 @@ public final class JvmAllocator {
             }
             unsatisfiedGroups.removeIf(
                     group -> group.targetCount >= demandsByOwnerId.getOrDefault(group.ownerId, 0));
+        }
+    }
+
+    private void logWaitingJobs(Group group) {
+        for (JobRun job : group.jobs) {
+            if (group.targetCount > 0) {
+                waitingJobIds.remove(job.id);
+            } else if (waitingJobIds.add(job.id)) {
+                outbox.logMessage(
+                        job.id,
+                        "the job waits for a worker: older jobs, with which it cannot share a JVM, use all "
+                                + membersByWorkerId.size());
+            }
         }
     }
 
