@@ -104,13 +104,26 @@ class JvmStateIT extends WorkerFaultFixture {
     }
 
     @Test
+    void waitsForTheOnlyWorkerWhileAnOlderJobUsesIt() throws Exception {
+        startClusterWithOneWorker();
+        Submission otherJob = submitHeldAction(Action.NONE, 1);
+
+        Submission changingJob = submitAction(Action.CHANGE_IN_DEFINE, 1);
+
+        awaitLogMessage(changingJob, "waits for a worker");
+        releaseAction(Action.NONE);
+        assertOutput(otherJob, DEFAULT_LINE);
+        assertOutput(changingJob, CHANGED_LINE);
+    }
+
+    @Test
     void repeatsTheAttemptsBesideAChangeByReflection() throws Exception {
         startClusterWithOneWorker();
         Submission otherJob = submitHeldAction(Action.NONE, 1);
 
         Submission changingJob = submitAction(Action.CHANGE_BY_REFLECTION, 1);
 
-        awaitLogMessage(changingJob, "waits for a worker");
+        awaitLogMessage(changingJob, "dedicated JVMs");
         releaseAction(Action.NONE);
         assertOutput(otherJob, DEFAULT_LINE);
         assertOutput(changingJob, "01 Jan. 00:00 1.234,5 UTF-8 null");

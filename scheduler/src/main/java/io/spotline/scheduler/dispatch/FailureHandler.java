@@ -129,14 +129,17 @@ public final class FailureHandler {
                 Math.max(
                         MIN_WORKER_FAULT_MICROS,
                         WORKER_FAULT_AGE_FRACTION * (nowMicros - task.stage.job.submittedMicros));
-        failures.workerFaultCountsByWorkerId.merge(worker.id, 1, Integer::sum);
+        failures.workerFaultCountsByMachineId.merge(worker.machineId, 1, Integer::sum);
         task.stage.job.failedMachineIds.add(worker.machineId);
         // One worker may be broken, so its faults do not count while there is another.
         boolean hasOtherWorker =
                 awaitsQuarantinedWorker(task, failures.firstWorkerFaultMicros)
-                        || fleet.streamCandidates(task.stage).anyMatch(other -> other != worker);
+                        || fleet.streamCandidates(task.stage)
+                                .anyMatch(other -> !other.machineId.equals(worker.machineId));
         int ignoredFaultCount =
-                hasOtherWorker ? Collections.max(failures.workerFaultCountsByWorkerId.values()) : 0;
+                hasOtherWorker
+                        ? Collections.max(failures.workerFaultCountsByMachineId.values())
+                        : 0;
         if (failures.workerFaultCount - ignoredFaultCount >= MIN_WORKER_FAULT_COUNT
                 && nowMicros - failures.firstWorkerFaultMicros >= timeoutMicros) {
             String message = "no worker can run " + task + ": ";
@@ -150,11 +153,12 @@ public final class FailureHandler {
     /** Returns whether a worker that may not run {@code task} now might still come to finish it. */
     private boolean awaitsQuarantinedWorker(Task task, long firstFaultMicros) {
         return outbox.getNowMicros() - firstFaultMicros < MAX_QUARANTINE_WAIT_MICROS
-                && fleet.getWorkers().stream()
-                        .anyMatch(
-                                worker ->
-                                        !worker.isHealthy()
-                                                || !fleet.mayRunStage(worker, task.stage));
+                && (fleet.hasRestartingWorker
+                        || fleet.getWorkers().stream()
+                                .anyMatch(
+                                        worker ->
+                                                !worker.isHealthy()
+                                                        || !fleet.mayRunStage(worker, task.stage)));
     }
 
     private long computeBackoffEnd(int failureCount) {

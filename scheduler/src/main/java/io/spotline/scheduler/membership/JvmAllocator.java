@@ -40,10 +40,13 @@ public final class JvmAllocator {
      */
     private static final double MAX_RESTARTING_FRACTION = 0.1;
 
-    private static final int MIN_RESTARTING_LIMIT = 4;
+    /** A single crash is often not repeated, and a separation costs restarts. */
+    private static final int SEPARATION_CRASH_COUNT = 2;
 
-    /** The oldest suspect keeps the shared JVMs, unless it has been among this many crashes. */
-    private static final int MAX_SEPARATION_COUNT = 3;
+    /**
+     * The oldest suspect keeps the shared JVMs for longer, because it usually has the most workers.
+     */
+    private static final int OLDEST_SEPARATION_CRASH_COUNT = 5;
 
     private final Map<Long, JobRun> jobsById;
     private final Fleet fleet;
@@ -102,11 +105,17 @@ public final class JvmAllocator {
     private void separateSuspects(List<JobRun> suspects, String cause) {
         suspects.forEach(job -> outbox.logMessage(job.id, cause));
         List<JobRun> sharingJobs = suspects.stream().filter(job -> !job.needsDedicatedJvm).toList();
-        if (sharingJobs.size() > 1) {
-            boolean movesOldest = ++sharingJobs.getFirst().separationCount >= MAX_SEPARATION_COUNT;
-            sharingJobs
-                    .subList(movesOldest ? 0 : 1, sharingJobs.size())
-                    .forEach(job -> requireDedicatedJvm(job.id, "it is a suspect of that crash"));
+        if (sharingJobs.size() < 2) {
+            return;
+        }
+        for (JobRun job : sharingJobs) {
+            int maxCount =
+                    job == sharingJobs.getFirst()
+                            ? OLDEST_SEPARATION_CRASH_COUNT
+                            : SEPARATION_CRASH_COUNT;
+            if (++job.sharedCrashCount >= maxCount) {
+                requireDedicatedJvm(job.id, "it is a suspect of " + maxCount + " crashes");
+            }
         }
     }
 
@@ -133,10 +142,12 @@ public final class JvmAllocator {
         }
         nextScanMicros = outbox.getNowMicros() + SCAN_INTERVAL_MICROS;
         updateMembers();
+        fleet.hasRestartingWorker = countRestartingWorkers() > 0;
         Map<Long, Group> groups = createGroups();
         demandsByOwnerId.keySet().retainAll(groups.keySet());
         waitingJobIds.retainAll(jobsById.keySet());
         if (groups.size() == 1
+                && !fleet.hasRestartingWorker
                 && fleet.getWorkers().stream().allMatch(worker -> worker.jvmOwnerJobId == SHARED)) {
             isActive = false;
             membersByWorkerId.clear();
@@ -164,6 +175,12 @@ public final class JvmAllocator {
 
     private static boolean isRestarting(WorkerState worker) {
         return worker.jvmOwnerJobId == RESTARTING;
+    }
+
+    private long countRestartingWorkers() {
+        return membersByWorkerId.values().stream()
+                .filter(member -> isRestarting(member.worker()))
+                .count();
     }
 
     private void updateMembers() {
@@ -198,11 +215,16 @@ public final class JvmAllocator {
                 group.workers.add(member.worker());
             }
         }
-        groups.values()
-                .forEach(
-                        group ->
-                                group.workers.sort(Comparator.comparingInt(worker -> worker.load)));
+        // A broken worker is the least loaded, but would be of no use to its next owner.
+        Comparator<WorkerState> donationOrder =
+                Comparator.comparing(this::hasFailedAnyJob).thenComparingInt(worker -> worker.load);
+        groups.values().forEach(group -> group.workers.sort(donationOrder));
         return groups;
+    }
+
+    private boolean hasFailedAnyJob(WorkerState worker) {
+        return jobsById.values().stream()
+                .anyMatch(job -> job.failedMachineIds.contains(worker.machineId));
     }
 
     /** Max-min fairness. With fewer workers than groups, the youngest groups wait. */
@@ -259,12 +281,8 @@ public final class JvmAllocator {
     }
 
     private void moveWorkers(Group donor, Group recipient, int workerCount) {
-        long restartingCount =
-                membersByWorkerId.values().stream()
-                        .filter(member -> isRestarting(member.worker()))
-                        .count();
-        double restartingLimit =
-                Math.max(MIN_RESTARTING_LIMIT, MAX_RESTARTING_FRACTION * membersByWorkerId.size());
+        long restartingCount = countRestartingWorkers();
+        double restartingLimit = MAX_RESTARTING_FRACTION * membersByWorkerId.size();
         for (int index = 0; index < workerCount && !donor.workers.isEmpty(); index++) {
             WorkerState worker = donor.workers.getFirst();
             if (restartingCount++ >= restartingLimit && worker.storedBytes > 0) {
@@ -279,6 +297,7 @@ public final class JvmAllocator {
         donor.memberCount--;
         recipient.memberCount++;
         worker.jvmOwnerJobId = RESTARTING;
+        fleet.hasRestartingWorker = true;
         membersByWorkerId.put(
                 worker.id, new Member(worker, recipient.ownerId, outbox.getNowMicros()));
         outbox.getMessage(worker).setNextJvmOwnerJobId(recipient.ownerId);
@@ -295,7 +314,11 @@ public final class JvmAllocator {
                             .allMatch(worker -> failedIds.contains(worker.machineId))) {
                 continue;
             }
-            for (Group donor : groups) {
+            // The largest group depends least on the worker that it gets in return.
+            for (Group donor :
+                    groups.stream()
+                            .sorted(Comparator.comparingInt(other -> -other.workers.size()))
+                            .toList()) {
                 for (WorkerState worker : donor.workers) {
                     if (!failedIds.contains(worker.machineId)) {
                         nextExchangeMicros = outbox.getNowMicros() + EXCHANGE_INTERVAL_MICROS;

@@ -25,6 +25,9 @@ public final class Fleet {
     /** The workers that accept data. Ties prefer older workers, whose code is already compiled. */
     private final NavigableSet<WorkerState> workersByLoad = new TreeSet<>(Fleet::compareLoad);
 
+    /** Whether a worker is replacing its JVM at the leader's request, and so may be absent. */
+    public boolean hasRestartingWorker;
+
     private int slotCount;
     private int maxWorkerCount;
     private int registrationCount;

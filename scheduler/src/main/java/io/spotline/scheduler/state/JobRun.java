@@ -117,8 +117,8 @@ public final class JobRun {
     /** Whether the job changes JVM-wide state, or may have caused a crash beside other jobs. */
     public boolean needsDedicatedJvm;
 
-    /** The number of crashes after which this job has kept the shared JVMs. */
-    public int separationCount;
+    /** The crashes without a known cause at which this job shared a JVM with others. */
+    public int sharedCrashCount;
 
     /** The machines on which tasks have failed since a retry last succeeded. */
     public final Set<String> failedMachineIds = new HashSet<>();

@@ -22,7 +22,7 @@ public final class TaskFailures {
 
     public long firstTaskFaultMicros;
     public int workerFaultCount;
-    public final Map<Long, Integer> workerFaultCountsByWorkerId = new HashMap<>();
+    public final Map<String, Integer> workerFaultCountsByMachineId = new HashMap<>();
     public long firstWorkerFaultMicros;
 
     /**

@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JvmRequest;
 import io.spotline.protocol.message.LeaderMessage;
@@ -139,15 +140,16 @@ class DedicatedJvmTest {
     }
 
     @Test
-    void separatesTheSuspectsOfACrashAndLeavesTheOldestItsJvms() {
+    void separatesTheSuspectsOfTwoCrashesAndLeavesTheOldestItsJvms() {
         startJobs(4, 100, 100);
 
-        restartWorker(
-                1,
-                0,
-                ProcessCrash.newBuilder()
-                        .addSuspectJobIds(NEW_JOB_ID)
-                        .addSuspectJobIds(OLD_JOB_ID));
+        ProcessCrash.Builder crash =
+                ProcessCrash.newBuilder().addSuspectJobIds(NEW_JOB_ID).addSuspectJobIds(OLD_JOB_ID);
+
+        restartWorker(1, 0, crash);
+        applyAssignments();
+        assertThat(countWorkers(0)).isEqualTo(4);
+        restartWorker(2, 0, crash);
         applyAssignments();
 
         assertThat(ownerIdsByWorkerId.values())
@@ -166,6 +168,29 @@ class DedicatedJvmTest {
         assertThat(listLeases(NEW_JOB_ID))
                 .singleElement()
                 .matches(retry -> retry.workerId() % ID_STEP != lease.workerId() % ID_STEP);
+    }
+
+    @Test
+    void ignoresTheWorkerFaultsOfOneMachineThatRestarts() {
+        startJobs(2, 1, 0);
+        // The healthy worker preempts its attempts, which never counts.
+        long workerId = cluster.leases.getFirst().workerId();
+
+        for (int index = 0; index < 12; index++) {
+            while (cluster.leases.isEmpty() || cluster.leases.getFirst().workerId() != workerId) {
+                List.copyOf(cluster.leases)
+                        .forEach(
+                                lease ->
+                                        cluster.failTask(
+                                                lease, FailureKind.FAILURE_KIND_PREEMPTED, "disk"));
+                cluster.advanceTime(1_000_000);
+            }
+            cluster.failTask(
+                    cluster.leases.getFirst(), FailureKind.FAILURE_KIND_WORKER, "access denied");
+            assertThat(cluster.findFailure()).isEmpty();
+            restartWorker(workerId, 0, ProcessCrash.newBuilder());
+            workerId += ID_STEP;
+        }
     }
 
     @Test
