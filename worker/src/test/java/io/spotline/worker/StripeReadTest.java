@@ -116,6 +116,22 @@ class StripeReadTest extends GridCluster {
     }
 
     @Test
+    void relayDropsOnlyTheStripeThatAReaderFoundCorrupt() throws Exception {
+        corruptShards(relays.get(1));
+        assertReadsExpectedLines(startNode(), true);
+
+        FakeLeader.Session session = relays.get(1).session();
+        while (session.registration().getShardInventoriesCount() == 0
+                || session.registration().getShardInventories(0).getDigestsCount()
+                        == files.size()) {
+            session.connection().close();
+            session = leader.acceptRegistration(1);
+        }
+        assertThat(session.registration().getShardInventories(0).getPartitionIndexesList())
+                .containsExactlyInAnyOrder(0, 1, 3);
+    }
+
+    @Test
     void ignoresStripesOfAnotherDigest() throws Exception {
         Node otherProducer = startNode();
         relays.getFirst()

@@ -91,6 +91,8 @@ public final class ShardStore {
         /** -1 until a chunk has been written, since a shard can be empty. */
         long receivedBytes = -1;
 
+        boolean isVerifying;
+
         Shard(FileSlice slice, ShardHeader header) {
             this.slice = slice;
             this.header = header.toBuilder().clearBucketBytes().build();
@@ -260,6 +262,37 @@ public final class ShardStore {
                 shard.slice.getRange(offset, shard.bucketOffsets[endBucket - stripeStart] - offset);
         slice.file().retain();
         return slice;
+    }
+
+    /** Drops a shard unless its checksum is correct, because a reader has received bad bytes. */
+    public synchronized void startVerification(StageKey stage, ShardId id) {
+        Shard shard = findShard(stage, id);
+        if (shard != null && !shard.isVerifying) {
+            shard.isVerifying = true;
+            shard.slice.file().retain();
+            int checksum = shard.header.getChecksum();
+            loop.runDiskAction(
+                    () ->
+                            finishVerification(
+                                    stage, id, shard, verifyAndCloseSlice(shard.slice, checksum)));
+        }
+    }
+
+    private static boolean verifyAndCloseSlice(FileSlice slice, int expectedChecksum) {
+        try (slice) {
+            return slice.computeChecksum() == expectedChecksum;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private synchronized void finishVerification(
+            StageKey stage, ShardId id, Shard shard, boolean isValid) {
+        shard.isVerifying = false;
+        StageFile stageFile = filesByStage.get(stage);
+        if (!isValid && stageFile != null && stageFile.completeShards.remove(id, shard)) {
+            LOG.warn("Dropping the corrupt {} of stageIndex={}", id, stage.getStageIndex());
+        }
     }
 
     private static int getColumnCount(Shard shard) {

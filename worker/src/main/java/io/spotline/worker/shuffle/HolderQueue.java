@@ -150,8 +150,8 @@ final class HolderQueue {
                 slice.getId(),
                 Identifiers.formatId(holder.getWorkerId()),
                 cause.getMessage());
-        if (!isRelay && !slice.readsStripe) {
-            context.peers().requestVerification(holder, slice.getId(), slice.getDigest());
+        if (!isRelay) {
+            context.peers().requestVerification(holder, slice);
         }
         failSlice(slice);
     }

@@ -120,9 +120,21 @@ public final class PeerClient {
 
     /** Tells {@code holder} that bytes of its partition failed verification. */
     public void requestVerification(Peer holder, PartitionId id, long digest) {
+        sendWithoutHandler(holder, createRequest(ReadKind.READ_KIND_VERIFY, id, digest));
+    }
+
+    /** Tells {@code source} that the bytes of the file or stripe of {@code slice} were bad. */
+    void requestVerification(Peer source, InputSlice slice) {
+        ReadRequest.Builder request =
+                slice.createRequestBuilder().setKind(ReadKind.READ_KIND_VERIFY);
+        slice.addToRequest(request);
+        sendWithoutHandler(source, request.build());
+    }
+
+    private void sendWithoutHandler(Peer peer, ReadRequest request) {
         sendRequest(
-                holder,
-                createRequest(ReadKind.READ_KIND_VERIFY, id, digest),
+                peer,
+                request,
                 new ResponseHandler() {
                     @Override
                     public void handleResponse(ReadResponse response, ByteBuf payload) {}

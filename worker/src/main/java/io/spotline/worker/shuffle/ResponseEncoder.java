@@ -245,8 +245,7 @@ final class ResponseEncoder {
                     chunk.startOffset(),
                     frame.internalNioBuffer(frame.writerIndex(), chunk.length()));
         } catch (IOException _) {
-            if ((request.getKind() == ReadKind.READ_KIND_BUCKETS
-                            && !readsShard(request, sliceIndex))
+            if (request.getKind() == ReadKind.READ_KIND_BUCKETS
                     || request.getKind() == ReadKind.READ_KIND_WHOLE_FILE) {
                 startVerification(request, sliceIndex);
             }
@@ -264,8 +263,13 @@ final class ResponseEncoder {
     }
 
     private void startVerification(ReadRequest request, int sliceIndex) {
-        partitions.startVerification(
-                getPartitionId(request, sliceIndex), request.getDigests(sliceIndex));
+        if (readsShard(request, sliceIndex)) {
+            shards.startVerification(
+                    request.getStage(), ShardStore.getShardId(request, sliceIndex));
+        } else {
+            partitions.startVerification(
+                    getPartitionId(request, sliceIndex), request.getDigests(sliceIndex));
+        }
     }
 
     private static PartitionId getPartitionId(ReadRequest request, int sliceIndex) {

@@ -87,7 +87,9 @@ final class SliceLoader {
             }
             return fileSlice != null;
         } catch (CorruptPartitionException _) {
-            if (!slice.readsStripe) {
+            if (slice.readsStripe) {
+                context.shards().startVerification(slice.getStage(), slice.getStripeId());
+            } else {
                 context.partitions().startVerification(slice.getId(), slice.getDigest());
             }
             return false;

@@ -7,17 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** Applies the erasure code to ranges of files, one window at a time. */
 final class ShardCoder {
     private static final int TOTAL_WINDOW_BYTES = 2 << 20;
-    private static final int COPY_BUFFER_BYTES = 256 << 10;
-
-    @FunctionalInterface
-    private interface ChunkConsumer {
-        void acceptChunk(long offset, ByteBuffer chunk) throws IOException;
-    }
 
     private ShardCoder() {}
 
@@ -59,28 +52,7 @@ final class ShardCoder {
     @SuppressWarnings("ByteBufferBackingArray") // readChunks wraps a whole array.
     static long hashSlice(FileSlice slice) throws IOException {
         HashStream64 hash = Hashing.xxh3_64().hashStream();
-        readChunks(slice, (_, chunk) -> hash.putBytes(chunk.array(), 0, chunk.limit()));
+        slice.readChunks((_, chunk) -> hash.putBytes(chunk.array(), 0, chunk.limit()));
         return hash.getAsLong();
-    }
-
-    static int computeChecksum(FileSlice slice) throws IOException {
-        CRC32C checksum = new CRC32C();
-        readChunks(slice, (_, chunk) -> checksum.update(chunk));
-        return (int) checksum.getValue();
-    }
-
-    static void copySlice(FileSlice source, FileSlice target) throws IOException {
-        readChunks(source, target::writeFully);
-    }
-
-    private static void readChunks(FileSlice slice, ChunkConsumer consumer) throws IOException {
-        byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, slice.length())];
-        for (long offset = 0; offset < slice.length(); offset += buffer.length) {
-            ByteBuffer chunk =
-                    ByteBuffer.wrap(
-                            buffer, 0, (int) Math.min(buffer.length, slice.length() - offset));
-            slice.readFully(offset, chunk);
-            consumer.acceptChunk(offset, chunk.flip());
-        }
     }
 }

@@ -188,7 +188,7 @@ final class ShardCollector {
                 return null;
             }
             try (FileSlice copy = FileSlice.createFile(file, shard.length())) {
-                ShardCoder.copySlice(shard.slice(), copy);
+                shard.slice().copyTo(copy);
             }
             return shard.header();
         }
@@ -199,7 +199,7 @@ final class ShardCollector {
             return header.getCodeword().getStripeBytesCount()
                             == transfer.getRelays().getColumnCount()
                     && shard.length() == header.getShardBytes()
-                    && ShardCoder.computeChecksum(shard) == header.getChecksum();
+                    && shard.computeChecksum() == header.getChecksum();
         }
     }
 

@@ -63,7 +63,7 @@ public final class ShardDecoder {
             throws IOException {
         for (Map.Entry<Integer, FileSlice> entry :
                 shardsByIndex.headMap(layout.getDataCount()).entrySet()) {
-            ShardCoder.copySlice(entry.getValue(), layout.getStripe(blocks, entry.getKey()));
+            entry.getValue().copyTo(layout.getStripe(blocks, entry.getKey()));
         }
         List<Integer> inputIndexes =
                 shardsByIndex.keySet().stream().limit(layout.getDataCount()).toList();
@@ -79,9 +79,8 @@ public final class ShardDecoder {
         for (Map.Entry<Integer, FileSlice> entry : shardsByIndex.entrySet()) {
             if (layout.isCarrier(entry.getKey())) {
                 for (int index : missingIndexes) {
-                    ShardCoder.copySlice(
-                            layout.getCarriedOverflow(entry.getValue(), index),
-                            layout.getOverflow(blocks, index));
+                    layout.getCarriedOverflow(entry.getValue(), index)
+                            .copyTo(layout.getOverflow(blocks, index));
                 }
                 return;
             }
