@@ -27,3 +27,21 @@ miss the second split inside one value. A file whose every row is valid under bo
 
 FastCSV cannot start inside quotes or report byte offsets, and it creates a string for every field. `CsvRows` replaces it, and the tests compare
 the two on random valid and damaged files, so unfinished jobs of earlier releases keep their records.
+
+## Results
+
+Measured on a 32-vCPU machine that other work kept at a load average of 30 to 100, so the spread is wide. The query filters, groups and sums 6 of the 16 columns
+of a 1.5 GB file like TPC-H's `lineitem`; a tenth of the comments are quoted, and a hundredth have a line break. The file was in the page cache.
+Spotline had one worker of 8 slots, and DuckDB 2.0 had 8 threads. Five alternating runs followed a warm-up, and all three gave the same rows.
+
+| | wall seconds | median |
+| --- | --- | --- |
+| 0.2.0, one task | 10.5, 15.8, 13.3, 8.8, 9.4 | 10.5 |
+| 213 tasks | 1.2, 2.2, 1.6, 1.2, 1.2 | 1.2 |
+| DuckDB | 2.1, 1.7, 1.3, 1.2, 2.4 | 1.7 |
+
+Splitting gives nearly all of that: the median compute time only fell from 10.3 s to 8.8 s. On 20-byte rows, the new parser alone reads 150 to 270 MB per
+CPU-second instead of 110 to 130.
+
+TSV and CSV share `ByteFields`. With the buffer and the bounds behind abstract methods, TSV was about a sixth slower than in 0.2.0. With both in `ByteFields`,
+and a field's bounds in one `long`, it is 6% slower (256 against 273 MB per CPU-second, means of 24 trials side by side). The rest is unexplained.

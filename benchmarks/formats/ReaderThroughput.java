@@ -72,7 +72,7 @@ public final class ReaderThroughput implements TaskEnvironment {
         return switch (name) {
             case "bytes" -> new ByteCounter();
             case "text" -> new TextFormat();
-            case "tsv" -> new TsvFormat<>(Site.class, TsvOptions.DEFAULT);
+            case "tsv" -> new TsvFormat<>(Site.class, TsvOptions.DEFAULT.withLiteralQuotes());
             case "csv" -> new CsvFormat<>(Site.class, CsvOptions.DEFAULT);
             case "fastq" -> new FastqFormat();
             case "fasta" -> FastaFormat.createWindowFormat(1 << 16);

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Optional;
 
 /** Scans byte arrays eight bytes at a time. Ranges are half-open. */
 public final class ByteArrays {
@@ -83,17 +82,11 @@ public final class ByteArrays {
         return Math.min(index, end);
     }
 
-    /** Returns empty if the range is not valid UTF-8. */
-    static Optional<String> decodeUtf8(byte[] bytes, int start, int end) {
-        String text = new String(bytes, start, end - start, UTF_8);
+    /** Returns whether the range, which decoded to {@code text}, is valid UTF-8. */
+    static boolean isExactDecoding(String text, byte[] bytes, int start, int end) {
         // An invalid sequence becomes U+FFFD, which then encodes to other bytes.
-        if (text.indexOf('\uFFFD') >= 0) {
-            byte[] encoded = text.getBytes(UTF_8);
-            if (!Arrays.equals(bytes, start, end, encoded, 0, encoded.length)) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(text);
+        return text.indexOf('\uFFFD') < 0
+                || Arrays.equals(text.getBytes(UTF_8), Arrays.copyOfRange(bytes, start, end));
     }
 
     /** Sets the high bit of the lowest zero byte, and possibly of higher bytes. */

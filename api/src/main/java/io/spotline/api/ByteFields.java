@@ -1,5 +1,7 @@
 package io.spotline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -11,39 +13,81 @@ public abstract class ByteFields extends Fields {
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> 10 * power).limit(MAX_EXACT_DIGIT_COUNT).toArray();
 
-    protected abstract byte[] getBuffer();
+    private byte[] buffer = new byte[0];
+    // Each field's start in the low half and its end in the high half: one bounds check for both.
+    private long[] bounds = new long[16];
+    private int fieldCount;
 
-    protected abstract int getStart(int index);
+    /** Starts a row whose fields are in {@code buffer}. */
+    @SuppressWarnings("ReferenceEquality")
+    protected final void clearFields(byte[] buffer) {
+        // The comparison avoids a garbage collector barrier for each row.
+        if (this.buffer != buffer) {
+            this.buffer = buffer;
+        }
+        fieldCount = 0;
+    }
 
-    protected abstract int getEnd(int index);
+    protected final void addField(int start, int end) {
+        if (fieldCount == bounds.length) {
+            bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+        }
+        bounds[fieldCount++] = start | ((long) end << Integer.SIZE);
+    }
+
+    protected final void setEnd(int index, int end) {
+        bounds[index] = getStart(index) | ((long) end << Integer.SIZE);
+    }
+
+    protected final int getStart(int index) {
+        return (int) bounds[index];
+    }
+
+    protected final int getEnd(int index) {
+        return (int) (bounds[index] >>> Integer.SIZE);
+    }
+
+    protected final boolean equalsField(int index, byte[] expected) {
+        return getLength(index) == expected.length
+                && (expected.length == 0 || buffer[getStart(index)] == expected[0])
+                && Arrays.equals(
+                        buffer, getStart(index), getEnd(index), expected, 0, expected.length);
+    }
+
+    public final int getFieldCount() {
+        return fieldCount;
+    }
 
     @Override
     public abstract MalformedRecordException createRowException(String cause);
 
-    public int getLength(int index) {
+    public final int getLength(int index) {
         return getEnd(index) - getStart(index);
     }
 
-    public boolean startsWith(int index, byte value) {
-        return getLength(index) > 0 && getBuffer()[getStart(index)] == value;
+    public final boolean startsWith(int index, byte value) {
+        return getLength(index) > 0 && buffer[getStart(index)] == value;
     }
 
     @Override
     public String decodeString(int index) {
-        return ByteArrays.decodeUtf8(getBuffer(), getStart(index), getEnd(index))
-                .orElseThrow(() -> createRowException(ByteArrays.INVALID_UTF8_MESSAGE));
+        String text = new String(buffer, getStart(index), getLength(index), UTF_8);
+        if (!ByteArrays.isExactDecoding(text, buffer, getStart(index), getEnd(index))) {
+            throw createRowException(ByteArrays.INVALID_UTF8_MESSAGE);
+        }
+        return text;
     }
 
     @Override
     public byte[] copyBytes(int index) {
-        return Arrays.copyOfRange(getBuffer(), getStart(index), getEnd(index));
+        return Arrays.copyOfRange(buffer, getStart(index), getEnd(index));
     }
 
     @Override
     public long parseInteger(int index, long min, long max) {
         int digitCount = getLength(index);
         if (digitCount > 0 && digitCount <= MAX_SAFE_DIGIT_COUNT) {
-            long value = parseDigits(getBuffer(), getEnd(index), digitCount);
+            long value = parseDigits(buffer, getEnd(index), digitCount);
             if (value >= 0 && value >= min && value <= max) {
                 return value;
             }
@@ -53,7 +97,6 @@ public abstract class ByteFields extends Fields {
 
     @Override
     public double parseDouble(int index) {
-        byte[] buffer = getBuffer();
         boolean isNegative = startsWith(index, (byte) '-');
         int start = getStart(index) + (isNegative ? 1 : 0);
         int end = getEnd(index);

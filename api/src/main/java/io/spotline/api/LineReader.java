@@ -184,8 +184,11 @@ public final class LineReader implements Closeable {
 
     /** Decodes a range of the buffer; invalid UTF-8 is a {@link MalformedRecordException}. */
     public String decodeRange(int start, int end) {
-        return ByteArrays.decodeUtf8(buffer, start, end)
-                .orElseThrow(() -> createException(ByteArrays.INVALID_UTF8_MESSAGE));
+        String text = new String(buffer, start, end - start, UTF_8);
+        if (!ByteArrays.isExactDecoding(text, buffer, start, end)) {
+            throw createException(ByteArrays.INVALID_UTF8_MESSAGE);
+        }
+        return text;
     }
 
     /** Returns an exception that names the position of the current line and {@code cause}. */

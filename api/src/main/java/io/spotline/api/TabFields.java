@@ -2,14 +2,9 @@ package io.spotline.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Arrays;
-
 /** The tab-separated fields of a {@link LineReader}'s current line. Quotes are ordinary text. */
 public final class TabFields extends ByteFields {
     private final LineReader lines;
-    // Field i spans boundaries[i] to boundaries[i + 1] - 1.
-    private int[] boundaries = new int[16];
-    private int fieldCount;
     private final byte[] nullMarker;
     private final boolean isEmptyNull;
 
@@ -58,62 +53,31 @@ public final class TabFields extends ByteFields {
     private int splitRange(int end, int maxFieldCount) {
         byte[] buffer = lines.getBuffer();
         int start = lines.getStart();
-        boundaries[0] = start;
-        fieldCount = 0;
+        clearFields(buffer);
         while (start <= end) {
-            if (++fieldCount == boundaries.length) {
-                boundaries = Arrays.copyOf(boundaries, 2 * fieldCount);
-            }
-            boolean isLast = fieldCount == maxFieldCount;
-            start = 1 + (isLast ? end : ByteArrays.findByte(buffer, start, end, (byte) '\t'));
-            boundaries[fieldCount] = start;
+            boolean isLast = getFieldCount() + 1 == maxFieldCount;
+            int fieldEnd = isLast ? end : ByteArrays.findByte(buffer, start, end, (byte) '\t');
+            addField(start, fieldEnd);
+            start = fieldEnd + 1;
         }
-        return fieldCount;
+        return getFieldCount();
     }
 
     /** Returns whether the field is absent or stands for null; see {@link TsvOptions}. */
     @Override
     public boolean isNull(int index) {
-        if (index >= fieldCount) {
-            return true;
-        }
-        int length = getLength(index);
-        return length == 0
-                ? isEmptyNull
-                : length == nullMarker.length
-                        && startsWith(index, nullMarker[0])
-                        && Arrays.equals(
-                                lines.getBuffer(),
-                                boundaries[index],
-                                getEnd(index),
-                                nullMarker,
-                                0,
-                                length);
+        return index >= getFieldCount()
+                || (getLength(index) == 0 ? isEmptyNull : equalsField(index, nullMarker));
     }
 
     /** Returns whether a space occurs in the first {@code fieldCount} fields. */
     public boolean containsSpace(int fieldCount) {
         int end = getEnd(fieldCount - 1);
-        return ByteArrays.findByte(getBuffer(), boundaries[0], end, (byte) ' ') < end;
+        return ByteArrays.findByte(lines.getBuffer(), getStart(0), end, (byte) ' ') < end;
     }
 
     @Override
     public MalformedRecordException createRowException(String cause) {
         return lines.createException(cause);
-    }
-
-    @Override
-    protected byte[] getBuffer() {
-        return lines.getBuffer();
-    }
-
-    @Override
-    protected int getStart(int index) {
-        return boundaries[index];
-    }
-
-    @Override
-    protected int getEnd(int index) {
-        return boundaries[index + 1] - 1;
     }
 }

@@ -46,9 +46,6 @@ final class CsvRows extends ByteFields implements Closeable {
     private long lineNumber;
     private long nextLineNumber = 1;
 
-    private int[] starts = new int[16];
-    private int[] ends = new int[16];
-    private int fieldCount;
     private boolean hasQuotedField;
     private boolean hasDoubledQuote;
     private boolean endsInQuotes;
@@ -110,7 +107,7 @@ final class CsvRows extends ByteFields implements Closeable {
     private int scanRow(boolean startsInQuotes) {
         byte[] bytes = buffer;
         int index = position;
-        fieldCount = 0;
+        clearFields(bytes);
         hasQuotedField = false;
         hasDoubledQuote = false;
         for (boolean isInQuotes = startsInQuotes; ; isInQuotes = false) {
@@ -140,7 +137,9 @@ final class CsvRows extends ByteFields implements Closeable {
             } else if (!isSeparatorAt(index)) {
                 throw createRowException(
                         "column %d has text after its closing quote; check the separator, and double each quote inside a quoted value"
-                                .formatted(fieldCount));
+                                .formatted(getFieldCount()));
+            } else if (getFieldCount() == MAX_FIELD_COUNT) {
+                throw createRowException("the row has over " + MAX_FIELD_COUNT + " columns");
             }
             index += separator.length;
         }
@@ -172,7 +171,7 @@ final class CsvRows extends ByteFields implements Closeable {
         }
         if (!isProbe) {
             throw createRowException(
-                    "the quote that opens column " + fieldCount + " is not closed");
+                    "the quote that opens column " + getFieldCount() + " is not closed");
         }
         endsInQuotes = true;
         return limit;
@@ -188,21 +187,9 @@ final class CsvRows extends ByteFields implements Closeable {
         return Arrays.equals(buffer, index, end, expected, 0, expected.length);
     }
 
-    private void addField(int start, int end) {
-        if (fieldCount == starts.length) {
-            if (fieldCount == MAX_FIELD_COUNT) {
-                throw createRowException("the row has over " + MAX_FIELD_COUNT + " columns");
-            }
-            starts = Arrays.copyOf(starts, 2 * fieldCount);
-            ends = Arrays.copyOf(ends, 2 * fieldCount);
-        }
-        starts[fieldCount] = start;
-        ends[fieldCount++] = end;
-    }
-
     private int countInnerLineFeeds() {
         int count = 0;
-        int end = ends[fieldCount - 1];
+        int end = getEnd(getFieldCount() - 1);
         for (int index = rowStart;
                 (index = ByteArrays.findByte(buffer, index, end, LINE_FEED)) < end;
                 index++) {
@@ -244,26 +231,26 @@ final class CsvRows extends ByteFields implements Closeable {
 
     /** Replaces doubled quotes in the buffer. Call it once per row, before reading values. */
     void unescapeQuotes() {
-        for (int field = 0; hasDoubledQuote && field < fieldCount; field++) {
+        for (int field = 0; hasDoubledQuote && field < getFieldCount(); field++) {
             if (isQuoted(field)) {
-                int end = starts[field];
-                for (int index = end; index < ends[field]; index++) {
+                int end = getStart(field);
+                for (int index = end; index < getEnd(field); index++) {
                     buffer[end++] = buffer[index];
                     index += buffer[index] == QUOTE ? 1 : 0;
                 }
-                ends[field] = end;
+                setEnd(field, end);
             }
         }
     }
 
     private boolean isQuoted(int index) {
-        return hasQuotedField && starts[index] > rowStart && buffer[starts[index] - 1] == QUOTE;
+        return hasQuotedField && getStart(index) > rowStart && buffer[getStart(index) - 1] == QUOTE;
     }
 
     List<String> decodeFields() {
         unescapeQuotes();
         List<String> values = new ArrayList<>();
-        for (int index = 0; index < fieldCount; index++) {
+        for (int index = 0; index < getFieldCount(); index++) {
             values.add(decodeString(index));
         }
         return values;
@@ -300,13 +287,9 @@ final class CsvRows extends ByteFields implements Closeable {
         return endsInQuotes;
     }
 
-    int getFieldCount() {
-        return fieldCount;
-    }
-
     /** Returns the number of fields up to the last one that is not empty. */
     int countFilledFields() {
-        int count = fieldCount;
+        int count = getFieldCount();
         while (count > 0 && getLength(count - 1) == 0) {
             count--;
         }
@@ -314,36 +297,15 @@ final class CsvRows extends ByteFields implements Closeable {
     }
 
     boolean isBlank() {
-        return fieldCount == 1 && new String(buffer, starts[0], getLength(0), UTF_8).isBlank();
+        return getFieldCount() == 1
+                && new String(buffer, getStart(0), getLength(0), UTF_8).isBlank();
     }
 
     @Override
     public boolean isNull(int index) {
         return nullMarker == null
                 ? getLength(index) == 0
-                : !isQuoted(index)
-                        && Arrays.equals(
-                                buffer,
-                                starts[index],
-                                ends[index],
-                                nullMarker,
-                                0,
-                                nullMarker.length);
-    }
-
-    @Override
-    protected byte[] getBuffer() {
-        return buffer;
-    }
-
-    @Override
-    protected int getStart(int index) {
-        return starts[index];
-    }
-
-    @Override
-    protected int getEnd(int index) {
-        return ends[index];
+                : !isQuoted(index) && equalsField(index, nullMarker);
     }
 
     @Override

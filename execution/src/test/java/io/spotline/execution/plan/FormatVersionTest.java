@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FormatVersionTest {
+    private static final String CSV_JOB_FINGERPRINT_OF_0_2_0 = "88830d19b8f690de6b2a1136d8ccdee0";
+
     @TempDir Path directory;
 
     record Sample(String tissue) {}
@@ -27,6 +29,13 @@ class FormatVersionTest {
         @Override
         public void define(Pipeline pipeline) {
             pipeline.range(1).pipe(Command.create("wc", "-m"), _ -> "TNF-α").writeTsv("out");
+        }
+    }
+
+    public static final class CsvJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.readCsv("sheet.csv", Sample.class, ',').writeTsv("out");
         }
     }
 
@@ -41,6 +50,20 @@ class FormatVersionTest {
     void runsCommandsOfEarlierReleaseInAsciiLocale() throws Exception {
         assertThat(runJob(CharacterCountJob.class, Map.of(), false)).containsExactly("6");
         assertThat(runJob(CharacterCountJob.class, Map.of(), true)).containsExactly("7");
+    }
+
+    @Test
+    void splitsCsvFilesOnlyForCurrentRelease() throws Exception {
+        Path jar = JobJars.createJar(directory, FormatVersionTest.class);
+        JobStart.Builder start = JobJars.createJobStart(jar, CsvJob.class, Map.of()).toBuilder();
+        assertThat(start.getGraph().getStages(0).getSource().getSplittable()).isTrue();
+
+        start.getGraphBuilder().clearFormatVersion().clearCapturedState();
+        start.getDefinitionBuilder().setFingerprint(CSV_JOB_FINGERPRINT_OF_0_2_0);
+
+        try (LoadedJob job = JobLoader.loadSubmittedJob(jar, start.build())) {
+            assertThat(job.getStageGraph().getStages(0).getSource().getSplittable()).isFalse();
+        }
     }
 
     @Test
