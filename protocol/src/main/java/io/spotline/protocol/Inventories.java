@@ -53,8 +53,8 @@ public final class Inventories {
 
     /**
      * Adds {@code partitions} to {@code registration}. Those of {@code completedStages} become rows
-     * of a {@link StageInventory}, unless they are pieces or have an object id, which the leader
-     * may not know.
+     * of a {@link StageInventory}, unless they are pieces or runs, or have an object id, which the
+     * leader may not know.
      */
     public static void addPartitions(
             Registration.Builder registration,
@@ -70,7 +70,10 @@ public final class Inventories {
                     inventories != null && key.getStageIndex() < inventories.length
                             ? inventories[key.getStageIndex()]
                             : null;
-            if (inventory == null || info.getObjectId() != 0 || key.getPieceId() != 0) {
+            if (inventory == null
+                    || info.getObjectId() != 0
+                    || key.getPieceId() != 0
+                    || key.getRunId() != 0) {
                 registration.addPartitions(info);
             } else {
                 inventory.addPartitionIndexes(key.getPartitionIndex()).addDigests(info.getDigest());

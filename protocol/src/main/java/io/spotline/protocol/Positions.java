@@ -63,6 +63,11 @@ public final class Positions {
         return (hash ^ Long.MIN_VALUE) >>> (Long.SIZE - KEY_POSITION_BITS);
     }
 
+    /** Returns the middle of a range of key positions, as a fraction of all. */
+    public static double computeKeyFraction(long first, long end) {
+        return Math.scalb((double) first + (double) end, -1 - KEY_POSITION_BITS);
+    }
+
     /** Returns the key positions of the buckets in {@code input}. */
     public static PositionRange computeKeyRange(InputRange input) {
         long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();

@@ -7,6 +7,10 @@ import java.util.Locale;
 public enum PolicyKind {
     /** Chooses copy counts and checkpoints from the observed rates and costs. */
     ADAPTIVE,
+    /** Like {@link #ADAPTIVE}, but no stage is striped. */
+    ADAPTIVE_DIRECT,
+    /** Like {@link #ADAPTIVE}, but every shuffle is striped, whatever its size and the fleet's. */
+    ADAPTIVE_GRID,
     /** No copies and no checkpoints. */
     LINEAGE,
     /** Checkpoints every stage. */
@@ -25,12 +29,24 @@ public enum PolicyKind {
         return switch (this) {
             case COPIES_2 -> 2;
             case COPIES_3 -> 3;
-            case ADAPTIVE, LINEAGE, CHECKPOINT_ALL, YOUNG_DALY, CHECKPOINT_ONLY -> 0;
+            case ADAPTIVE,
+                    ADAPTIVE_DIRECT,
+                    ADAPTIVE_GRID,
+                    LINEAGE,
+                    CHECKPOINT_ALL,
+                    YOUNG_DALY,
+                    CHECKPOINT_ONLY ->
+                    0;
         };
     }
 
+    /** Returns whether the cost model chooses the copy counts. */
+    public boolean isAdaptive() {
+        return this == ADAPTIVE || this == ADAPTIVE_DIRECT || this == ADAPTIVE_GRID;
+    }
+
     public boolean makesCopies() {
-        return this == ADAPTIVE || getFixedCopyCount() > 0;
+        return isAdaptive() || getFixedCopyCount() > 0;
     }
 
     /** Returns the name on the command line, such as {@code copies-2}. */

@@ -44,6 +44,7 @@ class ArchitectureTest {
                     "scheduler.estimate",
                     "scheduler.report",
                     "scheduler.transfer",
+                    "scheduler.stripe",
                     "scheduler.progress",
                     "scheduler.policy",
                     "scheduler.dispatch",

@@ -107,7 +107,13 @@ public final class AttemptDivider {
                 Duration.ofNanos(1000 * spec.getPieceIntervalMicros()),
                 () -> {
                     if (!isStopped) {
-                        gate.requestBoundary();
+                        Remainder remainder = estimateRemainder();
+                        // The attempt's result will store a short remainder soon enough.
+                        if (remainder == null
+                                || 3 * remainder.nanos
+                                        > 1e3 * (double) spec.getPieceIntervalMicros()) {
+                            gate.requestBoundary();
+                        }
                         scheduleBoundary();
                     }
                 });

@@ -200,7 +200,10 @@ final class Planner {
             plan.isCombined = true;
         }
         StageBuilder stage = continueStage(node.parents.getFirst());
-
+        // A join divides its frequent keys by the heavy buckets of whole partitions.
+        if (plan.consumers.stream().noneMatch(other -> other.operation instanceof Operation.Join)) {
+            stage.allowRuns(plan.isCombined);
+        }
         plan.stageIndex = addShuffleStage(stage, node, output);
     }
 

@@ -24,8 +24,8 @@ import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.HangBreaker;
+import io.spotline.scheduler.dispatch.InitialDivider;
 import io.spotline.scheduler.dispatch.LeaseManager;
-import io.spotline.scheduler.dispatch.Prefetcher;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
@@ -41,6 +41,7 @@ import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.membership.WorkerEvents;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.policy.CopyPolicy;
+import io.spotline.scheduler.policy.LayoutPolicy;
 import io.spotline.scheduler.policy.PiecePolicy;
 import io.spotline.scheduler.policy.ProtectionPlanner;
 import io.spotline.scheduler.progress.DiskReclaimer;
@@ -57,6 +58,10 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.GridPlacement;
+import io.spotline.scheduler.stripe.ShardAdoption;
+import io.spotline.scheduler.stripe.ShardCatalog;
+import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
@@ -96,6 +101,9 @@ public final class ClusterScheduler implements Scheduler {
     private final StallDetector stalls;
     private final CopyBatcher copyBatcher;
     private final Replicator replicator;
+    private final ShardRepairer shardRepairer;
+    private final ShardAdoption shardAdoption;
+    private final LayoutPolicy layouts;
     private final CheckpointTransfers checkpoints;
     private final JobProgress progress;
     private final InventoryQueue inventories;
@@ -104,7 +112,7 @@ public final class ClusterScheduler implements Scheduler {
     private final HealthMonitor health;
     private final DeterminismVerifier verifier;
     private final TaskDispatcher dispatcher;
-    private final Prefetcher prefetcher;
+    private final InitialDivider initialDivider;
     private final Speculator speculator;
     private final HangBreaker hangBreaker;
     private final Divisions divisions;
@@ -152,12 +160,19 @@ public final class ClusterScheduler implements Scheduler {
         checkpoints =
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
+        ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
+        GridPlacement gridPlacement = new GridPlacement(fleet);
+        shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, outbox);
+        shardAdoption = new ShardAdoption(jobsById, shards, gridPlacement);
+        layouts = new LayoutPolicy(fleet, copyCosts, shardRepairer, outbox);
+
         progress = new JobProgress(lineage, ledger, outbox);
         PartitionCatalog catalog =
-                new PartitionCatalog(lineage, attempts, locations, replicator, progress, outbox);
+                new PartitionCatalog(
+                        lineage, attempts, locations, replicator, shards, progress, outbox);
         divisions = new Divisions(lineage, attempts, catalog, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
-        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
         planner =
                 new ProtectionPlanner(
                         fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
@@ -167,7 +182,7 @@ public final class ClusterScheduler implements Scheduler {
         verifier = new DeterminismVerifier(fleet, progress, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
-        prefetcher = new Prefetcher(fleet, leases, locations, outbox);
+        initialDivider = new InitialDivider(fleet, leases, divisions);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
         gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);
         splitter =
@@ -189,6 +204,8 @@ public final class ClusterScheduler implements Scheduler {
                         catalog,
                         divisions,
                         replicator,
+                        shards,
+                        shardRepairer,
                         checkpoints,
                         failures,
                         verifier,
@@ -204,6 +221,7 @@ public final class ClusterScheduler implements Scheduler {
                         accountant,
                         placement,
                         replicator,
+                        shardRepairer,
                         checkpoints,
                         catalog,
                         failures,
@@ -277,9 +295,11 @@ public final class ClusterScheduler implements Scheduler {
         ledger.addWorker(worker);
         jvms.addWorker(worker, registration);
         workerEvents.adoptInventory(worker, registration);
+        shardAdoption.addInventories(worker, registration.getShardInventoriesList());
         inventories.addInventories(worker, registration.getStageInventoriesList());
         if (grace == null) {
             inventories.adoptCopies();
+            shardAdoption.adoptShards(false);
             subscribeAdoptedAttempts(worker);
         } else if (grace.recordRegistration(worker.id, outbox.getNowMicros())) {
             fleet.markRecorded(worker);
@@ -328,7 +348,8 @@ public final class ClusterScheduler implements Scheduler {
                 lifecycle.startDrain(worker, event.getNotice());
                 planner.requestEvaluation();
             }
-            case SHARDS_STORED, PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
+            case SHARDS_STORED -> workerEvents.applyShards(worker, event.getShardsStored());
+            case PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
             case STORE_REACHABLE -> health.recordStoreAccess(worker, event.getStoreReachable());
         }
     }
@@ -362,9 +383,10 @@ public final class ClusterScheduler implements Scheduler {
 
     private void applyJobRecord(JobRun job, MetadataRecord record) {
         switch (record.getRecordCase()) {
-            case STAGE_RESOLVED ->
-                    progress.applyResolution(
-                            job, record.getStageResolved(), record.getTimeMicros());
+            case STAGE_RESOLVED -> {
+                progress.applyResolution(job, record.getStageResolved(), record.getTimeMicros());
+                layouts.addStage(job.stages.get(record.getStageResolved().getStageIndex()));
+            }
             case STAGE_COMPLETED -> {
                 progress.applyCompletion(job, record.getStageCompleted(), record.getTimeMicros());
                 planner.requestEvaluation();
@@ -431,11 +453,12 @@ public final class ClusterScheduler implements Scheduler {
                             .toList();
             message.clearStartedJobs().addAllStartedJobs(starts);
         }
+        shardRepairer.removeJob(job);
         locations.removeJob(job);
         replicator.removeJob(job, fleet.getWorkers());
         checkpoints.removeJob(job);
         dispatcher.removeJob(job);
-        prefetcher.removeJob(job);
+
         divisions.removeJob(job);
         verifier.removeJob(job);
         ledger.removeJob(job);
@@ -454,6 +477,7 @@ public final class ClusterScheduler implements Scheduler {
             grace.recordLosses(estimator, lifecycle, nowMicros);
             grace = null;
             inventories.adoptCopies();
+            shardAdoption.adoptShards(true);
             fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
             jobsById.values().forEach(job -> job.recordLostCompute(nowMicros));
         }
@@ -475,6 +499,8 @@ public final class ClusterScheduler implements Scheduler {
 
     private void runPass() {
         fleet.endExpiredBackoffs(outbox.getNowMicros());
+        // The last run of a stage completes it.
+        divisions.updateDivisions();
         List<JobRun> activeJobs = new ArrayList<>();
         List<JobRun> runningJobs = new ArrayList<>();
         for (JobRun job : jobsById.values()) {
@@ -482,7 +508,7 @@ public final class ClusterScheduler implements Scheduler {
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
                 stalls.updateStallReason(job);
             }
-            progress.proposeRecords(job);
+            progress.proposeRecords(job, divisions::promoteRuns);
             if (!job.isEnding) {
                 activeJobs.add(job);
                 if (hasEnoughWorkers) {
@@ -490,19 +516,21 @@ public final class ClusterScheduler implements Scheduler {
                 }
             }
         }
+        layouts.chooseLayouts();
         planner.evaluateIfDue(activeJobs);
         divisions.updateDivisions();
         activeJobs.forEach(reclaimer::deleteObsoleteStages);
         divisions.updateDivisions();
         attempts.updateBlockedAttempts();
+        shardRepairer.repairGrids();
         locations.publishDeltas();
+        initialDivider.divideStages(runningJobs);
         boolean hasBacklog = gapDispatcher.leaseGaps(runningJobs);
-        prefetcher.leaseHintedTasks(runningJobs);
         hasBacklog |= dispatcher.dispatchTasks(runningJobs);
         splitter.requestSplits(runningJobs, hasBacklog);
         speculator.launchDuplicates(runningJobs, planner.getUnannouncedRate());
         hangBreaker.cancelHangingAttempt(runningJobs);
-        prefetcher.sendHints(runningJobs, hasBacklog);
+
         checkpoints.startTransfers(activeJobs);
         replicator.startCopies();
         locations.releaseUnreadStages();

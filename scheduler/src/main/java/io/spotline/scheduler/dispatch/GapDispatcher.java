@@ -6,6 +6,7 @@ import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
@@ -22,6 +23,9 @@ import java.util.Set;
  * because a head holds memory while it waits for them.
  */
 public final class GapDispatcher {
+    /** A gap waits this much longer for a slot in its column. */
+    private static final long MAX_COLUMN_DELAY_MICROS = 20_000;
+
     private record TaskGap(Task task, Division.Gap gap) {}
 
     private final Fleet fleet;
@@ -69,10 +73,41 @@ public final class GapDispatcher {
         Deque<Slot> slots =
                 new ArrayDeque<>(SlotForecast.listSlots(workers, outbox.getNowMicros()));
         for (TaskGap entry : gaps) {
-            leaseGap(entry.task, entry.gap, slots);
+            if (!leaseInColumn(entry.task, entry.gap, slots)) {
+                leaseGap(entry.task, entry.gap, slots);
+            }
         }
         divisions.updateDivisions();
         return slots.isEmpty();
+    }
+
+    /** Prefers a worker that has connections to the relays, and to the holder of the extracts. */
+    private boolean leaseInColumn(Task task, Division.Gap gap, Deque<Slot> slots) {
+        StageGrid grid = task.stage.inputEdges.findInputGrid();
+        if (grid == null || slots.isEmpty()) {
+            return false;
+        }
+        double keyFraction = task.estimateKeyFraction(gap.range());
+        long maxBusyMicros = slots.getFirst().busyMicros() + MAX_COLUMN_DELAY_MICROS;
+        Slot choice = null;
+        double minDistance = Double.MAX_VALUE;
+        for (Slot slot : slots) {
+            if (slot.busyMicros() > maxBusyMicros || minDistance <= 0.5) {
+                break;
+            }
+            double distance =
+                    Math.abs(
+                            (keyFraction - slot.worker().gridPosition.columnFraction())
+                                            * grid.columnCount
+                                    - 0.5);
+            if (distance < minDistance && hasRoom(slot.worker())) {
+                choice = slot;
+                minDistance = distance;
+            }
+        }
+        return choice != null
+                && leases.tryLease(task, choice.worker(), gap)
+                && slots.remove(choice);
     }
 
     private void leaseGap(Task task, Division.Gap gap, Deque<Slot> slots) {

@@ -61,7 +61,7 @@ public final class LeaseManager {
 
     /** Leases the whole {@code task}. Returns false if {@code worker} is not eligible. */
     boolean tryLease(Task task, WorkerState worker) {
-        return tryLease(task, worker, Division.Gap.WHOLE_TASK);
+        return tryLease(task, worker, Division.Gap.coverTask(task));
     }
 
     /** Leases {@code gap} of {@code task}. Returns false if {@code worker} is not eligible. */

@@ -9,6 +9,7 @@ import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -149,7 +150,9 @@ public final class TaskDispatcher {
         /** Leases a task to {@code worker}, or a retry to the worker that suits it. */
         private boolean leaseTask(StageRun current, WorkerState worker) {
             Task localTask =
-                    current.inputEdges.hasNarrowEdge() ? takeLocalTask(current, worker) : null;
+                    current.inputEdges.hasNarrowEdge()
+                            ? takeLocalTask(current, worker)
+                            : findColumnTask(current, worker);
             if (localTask != null && leases.tryLease(localTask, worker)) {
                 return true;
             }
@@ -211,6 +214,22 @@ public final class TaskDispatcher {
             }
         }
         return null;
+    }
+
+    /** Returns a task that reads the relays of the column of {@code worker}, or of the next one. */
+    private @Nullable Task findColumnTask(StageRun stage, WorkerState worker) {
+        if (stage.inputEdges.findInputGrid() == null) {
+            return null;
+        }
+        // The tasks are in the order of their keys.
+        BitSet ranks = stage.lineage.runnableRanks;
+        int firstRank =
+                (int) Math.ceil(worker.gridPosition.columnFraction() * stage.tasksByRank.size());
+        int rank = ranks.nextSetBit(firstRank);
+        rank = rank >= 0 ? rank : ranks.previousSetBit(firstRank);
+        return rank < 0 || leases.isRetry(stage.tasksByRank.get(rank))
+                ? null
+                : stage.tasksByRank.get(rank);
     }
 
     static int getCapacity(WorkerState worker, boolean allowsQueueing) {
@@ -310,7 +329,10 @@ public final class TaskDispatcher {
                     continue;
                 }
                 WorkerState worker = workers.remove();
-                leases.tryLease(stage.tasksByRank.get(rank), worker);
+                Task columnTask = findColumnTask(stage, worker);
+                leases.tryLease(
+                        columnTask != null ? columnTask : stage.tasksByRank.get(rank), worker);
+                rank -= columnTask != null ? 1 : 0;
                 leaseCounts.merge(worker, 1, Integer::sum);
                 workers.add(worker);
             }

@@ -30,7 +30,11 @@ public final class CopyCostEstimator {
      *     its other traffic; infinite until it has been measured
      */
     public record CopyCost(
-            double secondsPerByte, double secondsPerFile, double bytesPerWorkerSecond) {}
+            double secondsPerByte, double secondsPerFile, double bytesPerWorkerSecond) {
+        public double getSecondsPerRequest() {
+            return BYTES_PER_REQUEST * secondsPerByte;
+        }
+    }
 
     /** A ratio of two sums that forgets samples beyond a window of the denominator. */
     private static final class MovingRatio {

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 
@@ -14,6 +15,9 @@ import io.spotline.scheduler.state.Task;
 public record DivisionCost(double movedSeconds, double outputSeconds, double setupSeconds) {
     /** A split, a lease and the fetch of a piece each take a round trip. */
     private static final double ROUND_TRIPS_SECONDS = 0.025;
+
+    /** A striped run takes a request per shard, and adds to every reader's table and requests. */
+    private static final double RUN_REQUESTS_PER_COLUMN = 1.5;
 
     /** Extracting, encoding and decoding, which an undivided task does not need. */
     private static final double CODEC_SECONDS_PER_BYTE = 5e-9;
@@ -30,8 +34,17 @@ public record DivisionCost(double movedSeconds, double outputSeconds, double set
             // Each attempt fetches and scans the task's whole input.
             setupSeconds += task.getRestartMicros() / 1e6 + inputBytes * network.secondsPerByte();
         }
+        StageGrid grid = stage.copies.grid;
+        if (grid != null && task.publishesRuns()) {
+            setupSeconds +=
+                    RUN_REQUESTS_PER_COLUMN * grid.columnCount * network.getSecondsPerRequest();
+        }
+        // A run stays where it is written.
+        double movedBytes =
+                inputBytes * task.estimateRangeFraction()
+                        + (task.publishesRuns() ? 0 : outputBytes);
         return new DivisionCost(
-                (inputBytes + outputBytes) * (network.secondsPerByte() + CODEC_SECONDS_PER_BYTE),
+                movedBytes * (network.secondsPerByte() + CODEC_SECONDS_PER_BYTE),
                 outputBytes * network.secondsPerByte(),
                 setupSeconds);
     }

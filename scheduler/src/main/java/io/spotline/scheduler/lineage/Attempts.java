@@ -15,6 +15,7 @@ import io.spotline.scheduler.state.ImmutableLists;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
@@ -74,10 +75,20 @@ public final class Attempts {
                 spec.setFirstObject(firstTask.getFirstObject());
             }
         }
-        if (attempt.isPartial()) {
-            spec.setRange(gap.range())
-                    .setPieceIntervalMicros(attempt.pieceIntervalMicros)
-                    .setPositionCount(task.getPositionCount());
+        spec.setPublishesRuns(attempt.publishesRuns)
+                .setPieceIntervalMicros(attempt.pieceIntervalMicros);
+        if (task.partition.runId != 0) {
+            spec.setRunRange(task.range);
+        }
+        StageGrid grid = stage.copies.grid;
+        if (grid != null && (attempt.publishesRuns || attempt.isHead())) {
+            spec.setRelays(
+                    grid.findRow(worker)
+                            .describeRelays(
+                                    grid.countShards(StageGrid.BASE_COPY_COUNT), _ -> true));
+        }
+        if (attempt.isPartial() || spec.hasRunRange()) {
+            spec.setRange(gap.range()).setPositionCount(task.getPositionCount());
             gap.extracts()
                     .forEach(
                             extract ->
@@ -104,7 +115,7 @@ public final class Attempts {
                         worker,
                         report.hasRange()
                                 ? new Division.Gap(report.getRange(), 0, List.of())
-                                : Division.Gap.WHOLE_TASK,
+                                : Division.Gap.coverTask(task),
                         report.getInputsFetched());
         // Whether it has a slot is unknown; assuming so keeps it from being moved.
         attempt.hasStarted = report.getInputsFetched();
@@ -164,7 +175,11 @@ public final class Attempts {
 
     /** Call when {@code attempt} has stored a piece that ends at {@code firstPosition}. */
     public void raiseFirst(Attempt attempt, long firstPosition) {
-        attempt.range = Positions.createRange(firstPosition, attempt.range.getEnd());
+        // A worker that registers reports the range of an attempt before the runs that it is
+        // sending.
+        attempt.range =
+                Positions.createRange(
+                        Math.max(firstPosition, attempt.range.getFirst()), attempt.range.getEnd());
         attempt.progressMicros = outbox.getNowMicros();
     }
 
@@ -204,6 +219,10 @@ public final class Attempts {
                                     .setFirstInputDigest(
                                             pieces.getFirst().inputDigests.getBeforeFirst())
                                     .setPieces(LocationPublisher.describePieces(pieces))
+                                    .setRecordCount(
+                                            pieces.stream()
+                                                    .mapToLong(piece -> piece.recordCount)
+                                                    .sum())
                                     .setComputeMicros(
                                             pieces.stream()
                                                     .mapToLong(piece -> piece.computeMicros)

@@ -30,8 +30,10 @@ public final class Lineage {
 
     /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
     public void markChanged(Partition partition) {
-        partition.stage.lineage.missingIndexes.set(partition.index, !partition.isAvailable());
-        changedPartitions.add(partition);
+        if (partition.isCurrent()) {
+            partition.stage.lineage.missingIndexes.set(partition.index, !partition.isAvailable());
+            changedPartitions.add(partition);
+        }
     }
 
     public void addDemand(Partition partition, int demandChange) {
@@ -47,7 +49,9 @@ public final class Lineage {
 
     public void propagateChanges() {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
-            updatePartition(partition);
+            if (partition.isCurrent()) {
+                updatePartition(partition);
+            }
         }
     }
 

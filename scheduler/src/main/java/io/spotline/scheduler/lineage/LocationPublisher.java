@@ -2,10 +2,12 @@ package io.spotline.scheduler.lineage;
 
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.scheduler.state.GridRow;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
@@ -17,16 +19,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells readers where partitions are. All subscribers of a stage share one table and the same
  * deltas. A delta is sent at once when an advertised holder is gone or a lost partition is back.
- * Second holders that the table lacks follow in batches, and further copies cause no traffic.
+ * Second holders that the table lacks, and the holders of striped files, follow in batches, and
+ * further copies cause no traffic.
  */
 public final class LocationPublisher {
     /** Limits the deltas that only add second holders to 200 messages per second and stage. */
     public static final long COPY_DELAY_MICROS_PER_SUBSCRIBER = 5000;
+
+    /**
+     * Limits the deltas of a striped stage, of which a burst causes thousands, to 10,000 messages
+     * per second.
+     */
+    private static final long STRIPED_DELAY_MICROS_PER_SUBSCRIBER = 100;
 
     /** The mean number of subscriptions that one pass checks for a release. */
     private static final int RELEASE_CHECKS_PER_PASS = 64;
@@ -35,8 +46,14 @@ public final class LocationPublisher {
         final Set<WorkerState> subscribers = new LinkedHashSet<>();
         final Set<Partition> changedPartitions = new LinkedHashSet<>();
         final List<Partition> copiedPartitions = new ArrayList<>();
+        final Set<GridRow.Cell> changedCells = new LinkedHashSet<>();
         long firstCopyMicros;
+        long lastDeltaMicros;
         @Nullable LocationUpdate table;
+
+        boolean hasChanges() {
+            return !changedPartitions.isEmpty() || !changedCells.isEmpty();
+        }
     }
 
     private final Map<StageRun, Subscription> subscriptionsByStage = new LinkedHashMap<>();
@@ -61,7 +78,7 @@ public final class LocationPublisher {
                 subscriptionsByStage.computeIfAbsent(stage, _ -> new Subscription());
         if (subscription.subscribers.add(worker)) {
             if (subscription.table == null) {
-                subscription.table = createUpdate(stage, stage.partitions, true);
+                subscription.table = createUpdate(stage, stage.partitions, listCells(stage), true);
             }
             outbox.getMessage(worker).addLocations(subscription.table);
         }
@@ -78,16 +95,36 @@ public final class LocationPublisher {
                         && canAdvertise(partition, partition.primaryHolder)
                         && (partition.alternateHolder == null
                                 || canAdvertise(partition, partition.alternateHolder));
-        if (!isCurrent) {
-            subscription.changedPartitions.add(partition);
-            pendingByStage.put(partition.stage, subscription);
-            subscription.table = null;
-        } else if (partition.alternateHolder == null && partition.holders.size() == 2) {
+        if (!isCurrent && partition.codeword == null) {
+            updateRow(partition);
+        } else if (!isCurrent
+                || (partition.alternateHolder == null && partition.holders.size() == 2)) {
             if (subscription.copiedPartitions.isEmpty()) {
                 subscription.firstCopyMicros = outbox.getNowMicros();
             }
             subscription.copiedPartitions.add(partition);
             pendingByStage.put(partition.stage, subscription);
+        }
+    }
+
+    /** Call after the grid row of {@code partition} has changed. */
+    public void updateRow(Partition partition) {
+        changeTable(partition.stage, subscription -> subscription.changedPartitions.add(partition));
+    }
+
+    /** Call after the relay of {@code cell} has changed. */
+    public void updateRelay(GridRow.Cell cell) {
+        if (cell.shardIndex() < cell.row().grid.columnCount) {
+            changeTable(cell.row().grid.stage, subscription -> subscription.changedCells.add(cell));
+        }
+    }
+
+    private void changeTable(StageRun stage, Consumer<Subscription> change) {
+        Subscription subscription = subscriptionsByStage.get(stage);
+        if (subscription != null) {
+            change.accept(subscription);
+            subscription.table = null;
+            pendingByStage.put(stage, subscription);
         }
     }
 
@@ -106,15 +143,46 @@ public final class LocationPublisher {
         pendingByStage.forEach(
                 (stage, subscription) -> {
                     addDueCopies(subscription);
-                    if (!subscription.changedPartitions.isEmpty()) {
+                    if (!subscription.hasChanges() || !isDeltaDue(stage, subscription)) {
+                        return;
+                    }
+                    subscription.lastDeltaMicros = outbox.getNowMicros();
+                    List<Partition> rows = takeChangedRows(stage, subscription);
+                    if (!rows.isEmpty() || !subscription.changedCells.isEmpty()) {
                         LocationUpdate delta =
-                                createUpdate(stage, subscription.changedPartitions, false);
-                        subscription.changedPartitions.clear();
+                                createUpdate(stage, rows, subscription.changedCells, false);
+                        subscription.changedCells.clear();
+
                         subscription.subscribers.forEach(
                                 worker -> outbox.getMessage(worker).addLocations(delta));
                     }
                 });
-        pendingByStage.values().removeIf(subscription -> subscription.copiedPartitions.isEmpty());
+        pendingByStage
+                .values()
+                .removeIf(
+                        subscription ->
+                                subscription.copiedPartitions.isEmpty()
+                                        && !subscription.hasChanges());
+    }
+
+    /**
+     * While a striped stage is being rebuilt, its files are announced together at the end. Each
+     * delta would otherwise cause a request of every waiting reader.
+     */
+    private static List<Partition> takeChangedRows(StageRun stage, Subscription subscription) {
+        boolean isRebuilding = stage.copies.grid != null && !stage.lineage.missingIndexes.isEmpty();
+        List<Partition> rows =
+                subscription.changedPartitions.stream()
+                        .filter(partition -> !isRebuilding || !partition.isAvailable())
+                        .toList();
+        rows.forEach(subscription.changedPartitions::remove);
+        return rows;
+    }
+
+    private boolean isDeltaDue(StageRun stage, Subscription subscription) {
+        return stage.copies.grid == null
+                || outbox.getNowMicros() - subscription.lastDeltaMicros
+                        >= STRIPED_DELAY_MICROS_PER_SUBSCRIBER * subscription.subscribers.size();
     }
 
     private void addDueCopies(Subscription subscription) {
@@ -151,8 +219,23 @@ public final class LocationPublisher {
         return StageKey.newBuilder().setJobId(stage.job.id).setStageIndex(stage.index).build();
     }
 
+    private static List<GridRow.Cell> listCells(StageRun stage) {
+        StageGrid grid = stage.copies.grid;
+        return grid == null
+                ? List.of()
+                : grid.rows.stream()
+                        .flatMap(
+                                row ->
+                                        IntStream.range(0, grid.columnCount)
+                                                .mapToObj(index -> new GridRow.Cell(row, index)))
+                        .toList();
+    }
+
     private static LocationUpdate createUpdate(
-            StageRun stage, Collection<Partition> partitions, boolean isFullTable) {
+            StageRun stage,
+            Collection<Partition> partitions,
+            Collection<GridRow.Cell> cells,
+            boolean isFullTable) {
         LocationUpdate.Builder update = LocationUpdate.newBuilder().setStage(createKey(stage));
         Map<WorkerState, Integer> peerNumbers = new HashMap<>();
         for (Partition partition : partitions) {
@@ -161,29 +244,30 @@ public final class LocationPublisher {
                     chooseHolder(partition, partition.alternateHolder, partition.primaryHolder);
             if (isFullTable) {
                 update.addDigests(partition.digest);
+                if (stage.hasRunPartitions()) {
+                    update.addTaskIndexes(partition.task.index);
+                }
             } else {
                 update.addPartitionIndexes(partition.index);
             }
             update.addPrimaryHolders(addPeer(update, peerNumbers, partition.primaryHolder));
             update.addAlternateHolders(addPeer(update, peerNumbers, partition.alternateHolder));
+            if (stage.copies.grid != null) {
+                update.addGridRows(
+                        partition.codeword == null ? 0 : 1 + partition.codeword.row.index);
+            }
         }
-        return update.build();
-    }
-
-    /** Returns rows for {@code results} of an incomplete stage. No deltas follow them. */
-    public static LocationUpdate describeResults(StageRun stage, List<Partition> results) {
-        LocationUpdate.Builder update =
-                LocationUpdate.newBuilder()
-                        .setStage(createKey(stage))
-                        .setPartitionCount(stage.partitions.size());
-        Map<WorkerState, Integer> peerNumbers = new HashMap<>();
-        for (Partition partition : results) {
-            WorkerState primary = chooseHolder(partition, null, null);
-            update.addPartitionIndexes(partition.index)
-                    .addDigests(partition.digest)
-                    .addPrimaryHolders(addPeer(update, peerNumbers, primary))
-                    .addAlternateHolders(
-                            addPeer(update, peerNumbers, chooseHolder(partition, null, primary)));
+        if (stage.copies.grid != null) {
+            update.setColumnCount(stage.copies.grid.columnCount);
+            for (GridRow.Cell cell : cells) {
+                update.addCellIndexes(
+                                cell.row().index * update.getColumnCount() + cell.shardIndex())
+                        .addCellRelays(
+                                addPeer(
+                                        update,
+                                        peerNumbers,
+                                        cell.row().getRelay(cell.shardIndex())));
+            }
         }
         return update.build();
     }

@@ -2,12 +2,12 @@ package io.spotline.scheduler.membership;
 
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.FailureKind;
-import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PieceStored;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.ShardsStored;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.TransferFinished;
@@ -24,11 +24,15 @@ import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.ShardCatalog;
+import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.Replicator;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what workers report about their tasks and transfers. */
@@ -40,6 +44,8 @@ public final class WorkerEvents {
     private final PartitionCatalog catalog;
     private final Divisions divisions;
     private final Replicator replicator;
+    private final ShardCatalog shards;
+    private final ShardRepairer shardRepairer;
     private final CheckpointTransfers checkpoints;
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
@@ -53,6 +59,8 @@ public final class WorkerEvents {
             PartitionCatalog catalog,
             Divisions divisions,
             Replicator replicator,
+            ShardCatalog shards,
+            ShardRepairer shardRepairer,
             CheckpointTransfers checkpoints,
             FailureHandler failures,
             DeterminismVerifier verifier,
@@ -63,6 +71,8 @@ public final class WorkerEvents {
         this.catalog = catalog;
         this.divisions = divisions;
         this.replicator = replicator;
+        this.shards = shards;
+        this.shardRepairer = shardRepairer;
         this.checkpoints = checkpoints;
         this.failures = failures;
         this.verifier = verifier;
@@ -76,16 +86,27 @@ public final class WorkerEvents {
         return job == null ? null : job.findPartition(key);
     }
 
+    /**
+     * Returns the partition to which a file of {@code worker} belongs, or deletes the file. Its
+     * stage has completed with other runs, or metadata from the decision log is older than the
+     * worker.
+     */
+    private @Nullable Partition findPartitionOrDelete(WorkerState worker, PartitionKey key) {
+        Partition partition = findPartition(key);
+        if (partition == null) {
+            outbox.getMessage(worker).addDeletedPartitions(key);
+        }
+        return partition;
+    }
+
     /** Takes over the partitions and attempts that a registering worker already has. */
     public void adoptInventory(WorkerState worker, Registration registration) {
         for (PartitionInfo info : registration.getPartitionsList()) {
-            Partition partition = findPartition(info.getKey());
+            Partition partition = findPartitionOrDelete(worker, info.getKey());
             if (partition == null) {
-                // Metadata that was recovered from the decision log can be older than the worker.
-                outbox.getMessage(worker).addDeletedPartitions(info.getKey());
                 continue;
             }
-            if (info.getKey().getPieceId() != 0) {
+            if (partition.stage.isPiece(info.getKey())) {
                 divisions.acceptPiece(partition.task, info, worker);
                 continue;
             }
@@ -102,6 +123,7 @@ public final class WorkerEvents {
             if (partition == null
                     || partition.isAvailable()
                     || partition.isRestorable()
+                    || task.getPublishesRuns() != partition.task.publishesRuns()
                     || (task.hasRange()
                             && (!task.getInputsFetched() || partition.task.isIndivisible))) {
                 outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
@@ -150,6 +172,13 @@ public final class WorkerEvents {
         Partition partition = findPartition(split.getKey());
         if (partition != null) {
             divisions.applySplit(partition.task, worker, split);
+        } else {
+            split.getRangesList().stream()
+                    .flatMap(range -> range.getExtractsList().stream())
+                    .forEach(
+                            extract ->
+                                    outbox.getMessage(worker)
+                                            .addDeletedPartitions(extract.getKey()));
         }
     }
 
@@ -165,24 +194,46 @@ public final class WorkerEvents {
         if (attempt != null) {
             attempts.raiseFirst(attempt, event.getPiece().getPieceRange().getEnd());
         }
-        Partition partition = findPartition(event.getPiece().getKey());
+        Partition partition = findPartitionOrDelete(worker, event.getPiece().getKey());
         if (partition != null) {
-            divisions.acceptPiece(partition.task, event.getPiece(), worker);
+            acceptFile(partition, event.getPiece(), worker);
         }
     }
 
+    private void acceptFile(Partition partition, PartitionInfo info, WorkerState worker) {
+        if (partition.stage.isPiece(info.getKey())) {
+            divisions.acceptPiece(partition.task, info, worker);
+        } else if (!worker.isUnreachable()) {
+            catalog.acceptPartition(partition, info, worker);
+        }
+    }
+
+    public void applyShards(WorkerState worker, ShardsStored event) {
+        JobRun job = jobsById.get(event.getKey().getJobId());
+        StageRun stage = job == null ? null : job.findStage(event.getKey().getStageIndex());
+        if (stage != null) {
+            addCopiedBytes(stage.job, event.getDataBytes() + event.getParityBytes());
+            shards.applyShards(stage, worker, event);
+        }
+    }
+
+    private static void addCopiedBytes(JobRun job, long byteCount) {
+        job.counters.setCopiedBytes(job.counters.getCopiedBytes() + (double) byteCount);
+    }
+
     public void applySuccess(WorkerState worker, TaskSucceeded result) {
-        Partition partition = findPartition(result.getPartition().getKey());
+        Partition partition = findPartitionOrDelete(worker, result.getPartition().getKey());
         if (partition == null) {
             return;
         }
         StageRun stage = partition.stage;
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
-        if (result.getPartition().hasPieceRange()) {
+        if (stage.isPiece(result.getPartition().getKey())) {
             if (attempt != null) {
                 attempts.removeAttempt(attempt);
             }
             failures.recordWorkerSuccess(stage, worker);
+            stage.job.jarHolder = worker;
             divisions.acceptPiece(partition.task, result.getPartition(), worker);
             return;
         }
@@ -223,39 +274,44 @@ public final class WorkerEvents {
     }
 
     public void applyTransfer(WorkerState worker, TransferFinished result) {
-        Partition partition = findPartition(result.getPartition().getKey());
-        if (partition == null) {
+        PartitionInfo info = result.getPartition();
+        JobRun job = jobsById.get(info.getKey().getJobId());
+        if (job == null) {
             return;
         }
         boolean isSuccess = result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
+        Partition partition =
+                isSuccess
+                        ? findPartitionOrDelete(worker, info.getKey())
+                        : findPartition(info.getKey());
         switch (result.getKind()) {
-            case TRANSFER_KIND_COPY -> {
-                replicator.finishCopy(worker, result.getTransferId(), isSuccess);
-                if (isSuccess) {
-                    JobReport.Builder counters = partition.stage.job.counters;
-                    counters.setCopiedBytes(
-                            counters.getCopiedBytes()
-                                    + (double) result.getPartition().getStoredBytes());
-                }
-            }
-            case TRANSFER_KIND_RESTORE -> checkpoints.finishRestore(partition, result);
-            case TRANSFER_KIND_UPLOAD -> checkpoints.finishUpload(partition, result);
-            case TRANSFER_KIND_DECODE, UNRECOGNIZED -> {}
+            case TRANSFER_KIND_COPY ->
+                    replicator.finishCopy(worker, result.getTransferId(), isSuccess);
+            case TRANSFER_KIND_DECODE -> shardRepairer.finishDecoding(result);
+            case TRANSFER_KIND_RESTORE ->
+                    Optional.ofNullable(partition)
+                            .ifPresent(restored -> checkpoints.finishRestore(restored, result));
+            case TRANSFER_KIND_UPLOAD ->
+                    Optional.ofNullable(partition)
+                            .ifPresent(uploaded -> checkpoints.finishUpload(uploaded, result));
+            case UNRECOGNIZED -> {}
         }
-        if (isSuccess && result.getPartition().getKey().getPieceId() != 0) {
-            divisions.acceptPiece(partition.task, result.getPartition(), worker);
-        } else if (isSuccess
-                && result.getKind() != TransferKind.TRANSFER_KIND_UPLOAD
-                && !worker.isUnreachable()) {
-            catalog.acceptPartition(partition, result.getPartition(), worker);
+        if (!isSuccess || result.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+            return;
+        }
+        if (result.getKind() != TransferKind.TRANSFER_KIND_RESTORE) {
+            addCopiedBytes(job, info.getStoredBytes());
+        }
+        if (partition != null) {
+            acceptFile(partition, info, worker);
         }
     }
 
     public void applyCorruption(WorkerState worker, PartitionKey key) {
         Partition partition = findPartition(key);
-        if (partition != null && key.getPieceId() != 0) {
+        if (partition != null && partition.stage.isPiece(key)) {
             Division division = partition.task.division;
-            partition = division == null ? null : division.findPiece(key.getPieceId());
+            partition = division == null ? null : division.findPiece(Piece.getId(key));
         }
         if (partition == null) {
             return;

@@ -18,6 +18,7 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.WorkerHealth;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.Replicator;
@@ -44,6 +45,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     private final Accountant accountant;
     private final CopyPlacement placement;
     private final Replicator replicator;
+    private final ShardRepairer shardRepairer;
     private final CheckpointTransfers checkpoints;
     private final PartitionCatalog catalog;
     private final FailureHandler failures;
@@ -60,6 +62,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
             Accountant accountant,
             CopyPlacement placement,
             Replicator replicator,
+            ShardRepairer shardRepairer,
             CheckpointTransfers checkpoints,
             PartitionCatalog catalog,
             FailureHandler failures,
@@ -73,6 +76,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         this.accountant = accountant;
         this.placement = placement;
         this.replicator = replicator;
+        this.shardRepairer = shardRepairer;
         this.checkpoints = checkpoints;
         this.catalog = catalog;
         this.failures = failures;
@@ -171,6 +175,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
 
         List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
         checkpoints.removeWorker(worker);
+        shardRepairer.removeWorker(worker);
         replicator.withdrawSource(worker);
         replicator.withdrawDestination(worker);
         worker.partitions.stream()
@@ -201,6 +206,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
 
     /** Moves the data of a draining worker, and the copies planned for it, to other workers. */
     public void evacuateWorker(WorkerState worker) {
+        shardRepairer.removeWorker(worker);
         replicator.withdrawDestination(worker);
         worker.partitions.forEach(replicator::markChanged);
     }

@@ -62,7 +62,7 @@ public final class CheckpointPolicy {
             case LINEAGE -> {}
             case CHECKPOINT_ALL -> unsavedStages.forEach(transfers::startCheckpoint);
             case YOUNG_DALY -> chooseFleetWideCheckpoint(job, unsavedStages, model);
-            case ADAPTIVE, CHECKPOINT_ONLY, COPIES_2, COPIES_3 ->
+            case ADAPTIVE, ADAPTIVE_DIRECT, ADAPTIVE_GRID, CHECKPOINT_ONLY, COPIES_2, COPIES_3 ->
                     chooseAdaptiveCheckpoint(job, unsavedStages, model);
         }
     }

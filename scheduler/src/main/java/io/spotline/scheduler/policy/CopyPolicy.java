@@ -6,6 +6,7 @@ import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRisk;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.transfer.Replicator;
@@ -29,13 +30,13 @@ public final class CopyPolicy {
         NavigableMap<Integer, List<StageRun>> bypassesByDepth = indexBypasses(stages);
         for (StageRun stage : stages) {
             PolicyKind policy = stage.job.policy;
-            if (policy == PolicyKind.ADAPTIVE && stage.isFrontier()) {
+            if (policy.isAdaptive() && stage.isFrontier()) {
                 chooseFrontierCopyCount(
                         stage,
                         model,
                         diskBudgetBytes,
                         findBypassDelaySeconds(stage, bypassesByDepth));
-            } else if (policy != PolicyKind.ADAPTIVE) {
+            } else if (!policy.isAdaptive()) {
                 stage.copies.chosenCount = Math.max(1, policy.getFixedCopyCount());
                 replicator.setCopyCount(stage, policy.getFixedCopyCount());
             }
@@ -43,7 +44,7 @@ public final class CopyPolicy {
             model.updateRisk(stage);
         }
         for (StageRun stage : stages.reversed()) {
-            if (stage.job.policy == PolicyKind.ADAPTIVE) {
+            if (stage.job.policy.isAdaptive()) {
                 chooseRepair(stage, model);
             }
         }
@@ -59,25 +60,32 @@ public final class CopyPolicy {
         }
     }
 
+    private static String describeChoice(StageRun stage, int copyCount) {
+        StageGrid grid = stage.copies.grid;
+        return grid == null
+                ? "keep " + copyCount + (copyCount == 1 ? " copy of " : " copies of ") + stage
+                : "keep %d parity shards per %d stripes of %s"
+                        .formatted(grid.countParityShards(copyCount), grid.columnCount, stage);
+    }
+
     private void chooseFrontierCopyCount(
             StageRun stage, CostModel model, double diskBudgetBytes, double bypassSeconds) {
         PolicyParameters parameters = model.parameters();
-        int maxCopyCount =
-                (int)
-                        Math.min(
-                                Math.min(parameters.maxCopyCount(), model.workerCount()),
-                                parameters.maxDiskFraction()
-                                        * diskBudgetBytes
-                                        / (1 + stage.results.estimateStoredBytes()));
-        maxCopyCount =
+        double maxStoredCount =
                 Math.min(
-                        maxCopyCount,
-                        Math.min(stage.copies.maxCount, model.countTimelyCopies(stage)));
+                        model.countTimelyCopies(stage),
+                        parameters.maxDiskFraction()
+                                * diskBudgetBytes
+                                / (1 + stage.results.estimateStoredBytes()));
+        int maxCopyCount = Math.min(model.findMaxCopyCount(stage), stage.copies.maxCount);
         int currentCount = stage.copies.chosenCount;
-        int bestCount = 1;
-        double unprotectedSeconds = estimateCostSeconds(stage, model, bypassSeconds, 1);
+        int bestCount = stage.copies.grid == null ? 1 : StageGrid.BASE_COPY_COUNT;
+        double unprotectedSeconds = estimateCostSeconds(stage, model, bypassSeconds, bestCount);
         double bestSeconds = unprotectedSeconds;
-        for (int copyCount = 2; copyCount <= maxCopyCount; copyCount++) {
+        for (int copyCount = bestCount + 1;
+                copyCount <= maxCopyCount
+                        && CostModel.countStoredCopies(stage, copyCount) <= maxStoredCount;
+                copyCount++) {
             double costSeconds = estimateCostSeconds(stage, model, bypassSeconds, copyCount);
             if (costSeconds < bestSeconds) {
                 bestCount = copyCount;
@@ -94,11 +102,7 @@ public final class CopyPolicy {
             stage.copies.chosenCount = bestCount;
             stage.job.addDecision(
                     model.describeDecision(stage, "copies")
-                            .setDescription(
-                                    "keep "
-                                            + bestCount
-                                            + (bestCount == 1 ? " copy of " : " copies of ")
-                                            + stage)
+                            .setDescription(describeChoice(stage, bestCount))
                             .putInputs(COPY_COUNT_INPUT, bestCount)
                             .putInputs(
                                     "timely_copy_count",
@@ -147,13 +151,19 @@ public final class CopyPolicy {
                                 + CostModel.findInputMaximum(stage, risk -> risk.lossChainSeconds)
                                         / 2);
         double finishedFraction = (double) stage.results.count / stage.partitions.size();
+        double storedCount = CostModel.countStoredCopies(stage, copyCount);
+        double minStoredCount = CostModel.countStoredCopies(stage, 1);
         double newCopyCount =
-                copyCount
-                        - 1
+                storedCount
+                        - minStoredCount
                         - finishedFraction
-                                * Math.clamp(stage.copies.chosenCount - 1, 0, copyCount - 1);
+                                * Math.clamp(
+                                        CostModel.countStoredCopies(stage, stage.copies.chosenCount)
+                                                - minStoredCount,
+                                        0,
+                                        storedCount - minStoredCount);
         double repairedCopyCount =
-                (copyCount > 1 ? copyCount : 0) * rates.computeTotalLossRate() * burstSeconds;
+                (copyCount > 1 ? storedCount : 0) * rates.computeTotalLossRate() * burstSeconds;
         double burstDelaySeconds = model.estimateBurstDelaySeconds(stage, copyCount, isSaved);
         burstDelaySeconds +=
                 model.parameters().bypassWeight() * Math.max(0, bypassSeconds - burstDelaySeconds);
@@ -236,7 +246,7 @@ public final class CopyPolicy {
         boolean isRepaired =
                 model.parameters().repairGainFactor() * gainRate
                         > rates.computeTotalLossRate()
-                                * copyCount
+                                * CostModel.countStoredCopies(stage, copyCount)
                                 * model.estimateCopySeconds(stage);
         replicator.setCopyCount(
                 stage,

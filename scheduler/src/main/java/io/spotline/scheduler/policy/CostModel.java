@@ -6,8 +6,10 @@ import io.spotline.scheduler.estimate.DivisionCost;
 import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRisk;
 import io.spotline.scheduler.state.StageRun;
+import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -127,11 +129,16 @@ record CostModel(
         double seconds =
                 (1 - stage.results.getFinishedFraction()) * estimateWorkSeconds(stage)
                         + estimateFrontierSeconds(stage);
-        double heldCount = Math.max(1, (double) stage.copies.holderCount / stage.partitions.size());
+        StageGrid grid = stage.copies.grid;
+        double heldCount =
+                grid == null
+                        ? Math.max(1, (double) stage.copies.holderCount / stage.partitions.size())
+                        : countStoredCopies(stage, grid.estimateCopyCount());
         double plannedBytes =
                 Math.max(
                         0,
-                        stage.copies.targetCount * (double) stage.results.storedBytes
+                        (grid == null ? stage.copies.targetCount : 0)
+                                        * (double) stage.results.storedBytes
                                 - byteCount * stage.copies.holderCount / stage.partitions.size());
         double freeSeconds =
                 Math.max(
@@ -194,6 +201,60 @@ record CostModel(
         return storeBytesPerSecond == 0 ? 0 : byteCount / storeBytesPerSecond;
     }
 
+    /** Returns the bytes that workers hold at {@code copyCount}, as a multiple of the stage's. */
+    static double countStoredCopies(StageRun stage, int copyCount) {
+        StageGrid grid = stage.copies.grid;
+        return grid == null
+                ? copyCount
+                : 1 + (double) grid.countShards(copyCount) / grid.columnCount;
+    }
+
+    /** Each copy and each shard needs a worker of its own. */
+    int findMaxCopyCount(StageRun stage) {
+        StageGrid grid = stage.copies.grid;
+        int copyCount = Math.min(parameters.maxCopyCount(), workerCount);
+        while (grid != null
+                && copyCount > StageGrid.BASE_COPY_COUNT
+                && grid.countShards(copyCount) > workerCount) {
+            copyCount--;
+        }
+        return copyCount;
+    }
+
+    /**
+     * Returns the probability that a burst leaves too few of a row's shards to decode its files.
+     */
+    private double computeRowLossProbability(StageGrid grid, int copyCount) {
+        int shardCount =
+                copyCount < StageGrid.BASE_COPY_COUNT
+                        ? 0
+                        : Math.min(grid.countShards(copyCount), workerCount);
+        double survivorCount = workerCount - Math.max(1, rates.burstFraction() * workerCount);
+        // The distribution of the survivors among the relays so far, up to one less than needed.
+        double[] probabilities = new double[grid.columnCount];
+        probabilities[0] = 1;
+        for (int drawnCount = 0; drawnCount < shardCount; drawnCount++) {
+            for (int count = probabilities.length - 1; count >= 0; count--) {
+                double survival =
+                        probabilities[count]
+                                * Math.clamp(
+                                        (survivorCount - count) / (workerCount - drawnCount), 0, 1);
+                probabilities[count] -= survival;
+                if (count + 1 < probabilities.length) {
+                    probabilities[count + 1] += survival;
+                }
+            }
+        }
+        return Math.min(1, Arrays.stream(probabilities).sum());
+    }
+
+    private double computeBurstLossFraction(StageRun stage, int copyCount) {
+        StageGrid grid = stage.copies.grid;
+        return grid == null
+                ? computeBurstLossFraction(copyCount)
+                : computeBurstLossFraction(1) * computeRowLossProbability(grid, copyCount);
+    }
+
     /** Returns the expected fraction of partitions that lose all their copies in a burst. */
     double computeBurstLossFraction(int copyCount) {
         double fraction = 1;
@@ -205,11 +266,24 @@ record CostModel(
     }
 
     double computeBurstPartitionLossProbability(StageRun stage, int copyCount) {
+        StageGrid grid = stage.copies.grid;
+        if (grid != null) {
+            return 1
+                    - Math.pow(
+                            1 - computeRowLossProbability(grid, copyCount),
+                            Math.max(1, grid.rows.size()));
+        }
         return 1 - Math.pow(1 - computeBurstLossFraction(copyCount), countGroups(stage, copyCount));
     }
 
     /** Returns how often per second losses outside bursts take the last copy of some partition. */
     double computePartitionLossRate(StageRun stage, int copyCount) {
+        StageGrid grid = stage.copies.grid;
+        if (grid != null && copyCount > 1) {
+            // The producer and more relays than there are parity shards must fail within one
+            // repair.
+            return 0;
+        }
         // The lost worker's group receives its files, behind the backlog.
         double repairSeconds =
                 REPAIR_DELAY_FRACTION * meanStageSeconds
@@ -235,7 +309,7 @@ record CostModel(
      */
     double estimateBurstDelaySeconds(StageRun stage, int copyCount, boolean isSaved) {
         double partitionLossProbability = computeBurstPartitionLossProbability(stage, copyCount);
-        double lossFraction = computeBurstLossFraction(copyCount);
+        double lossFraction = computeBurstLossFraction(stage, copyCount);
         if (stage.isCompleted() && !stage.isFrontier() && !stage.lineage.missingIndexes.isEmpty()) {
             partitionLossProbability = 1;
             lossFraction +=
@@ -283,9 +357,11 @@ record CostModel(
                         1,
                         stage.isFrontier()
                                 ? stage.copies.targetCount
-                                : Math.round(
-                                        (float) stage.copies.holderCount
-                                                / stage.partitions.size()));
+                                : stage.copies.grid != null
+                                        ? stage.copies.grid.estimateCopyCount()
+                                        : Math.round(
+                                                (float) stage.copies.holderCount
+                                                        / stage.partitions.size()));
         double workSeconds = estimateWorkSeconds(stage);
         boolean survivesLoss =
                 copyCount > 1 && (stage.isFrontier() || stage.lineage.missingIndexes.isEmpty());

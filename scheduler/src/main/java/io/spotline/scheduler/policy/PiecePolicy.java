@@ -62,7 +62,7 @@ public final class PiecePolicy {
         double bestSeconds =
                 Math.min(1, rates.computeTotalLossRate() * taskSeconds) * taskSeconds / 2;
         int bestCount = 1;
-        int maxCount = policy == PolicyKind.ADAPTIVE ? MAX_COPY_COUNT : policy.getFixedCopyCount();
+        int maxCount = policy.isAdaptive() ? MAX_COPY_COUNT : policy.getFixedCopyCount();
         for (int count = 2; count <= Math.min(maxCount, fleet.getWorkerCount()); count++) {
             double seconds =
                     cost.movedSeconds()

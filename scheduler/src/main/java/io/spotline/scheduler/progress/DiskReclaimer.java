@@ -1,12 +1,14 @@
 package io.spotline.scheduler.progress;
 
 import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.GridRow;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.ShardCatalog;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import java.util.Comparator;
@@ -40,6 +42,13 @@ public final class DiskReclaimer {
     /** The disk of a failing worker is evicted down to this fraction of its budget. */
     private static final double FAILING_WORKER_FRACTION = 0.3;
 
+    /**
+     * Above these fractions of one disk, shards of older stages and of stages in use are evicted.
+     */
+    private static final double MAX_BACKING_SHARD_FRACTION = 0.7;
+
+    private static final double MAX_USED_SHARD_FRACTION = 0.9;
+
     private static final double RESCAN_FRACTION = 0.01;
 
     /** One checkpoint can make millions of copies obsolete, and no task is leased during a pass. */
@@ -51,6 +60,7 @@ public final class DiskReclaimer {
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final CopyPlacement placement;
+    private final ShardCatalog shards;
     private final Outbox outbox;
     private long intervalEndMicros;
     private int deletionCount;
@@ -60,7 +70,9 @@ public final class DiskReclaimer {
             PartitionCatalog catalog,
             CheckpointTransfers checkpoints,
             CopyPlacement placement,
+            ShardCatalog shards,
             Outbox outbox) {
+        this.shards = shards;
         this.fleet = fleet;
         this.catalog = catalog;
         this.checkpoints = checkpoints;
@@ -73,7 +85,11 @@ public final class DiskReclaimer {
             StageRun stage = stages.next();
             checkpoints.releaseCheckpoint(stage);
             // The repair of a corrupt checkpoint can bring an obsolete stage back for a while.
-            if (!stage.hasActiveReader() && deleteCopies(stage)) {
+            if (stage.hasActiveReader()) {
+                continue;
+            }
+            shards.deleteGrid(stage);
+            if (deleteCopies(stage)) {
                 placement.removeStage(stage);
                 stages.remove();
             }
@@ -114,7 +130,24 @@ public final class DiskReclaimer {
                                 evictionClass.includes());
                     }
                 }
+                evictShards(worker);
                 worker.scannedDiskFraction = worker.getDiskFraction();
+            }
+        }
+    }
+
+    /** A stage's shards are of use only together, so all workers lose them, oldest stage first. */
+    private void evictShards(WorkerState worker) {
+        for (GridRow.Cell cell : List.copyOf(worker.cells)) {
+            StageRun stage = cell.row().grid.stage;
+            boolean isInUse = stage.isFrontier() || stage.hasActiveReader();
+            if (worker.getDiskFraction()
+                    > (isInUse
+                            ? MAX_USED_SHARD_FRACTION
+                            : worker.isFailing()
+                                    ? FAILING_WORKER_FRACTION
+                                    : MAX_BACKING_SHARD_FRACTION)) {
+                shards.deleteGrid(stage);
             }
         }
     }

@@ -6,18 +6,21 @@ import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.ReleasedRange;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageResults;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,6 +66,18 @@ public final class Divisions {
         }
         lineage.markChanged(task.partition);
         return division;
+    }
+
+    /** Divides {@code task}, which has no attempt, at the ascending {@code positions}. */
+    public void divideAt(Task task, List<Long> positions) {
+        Division division = divideTask(task);
+        for (int index = 0; index < positions.size(); index++) {
+            long end =
+                    index + 1 < positions.size() ? positions.get(index + 1) : task.range.getEnd();
+            division.addOffer(
+                    new Division.Offer(
+                            Positions.createRange(positions.get(index), end), 0, List.of(), null));
+        }
     }
 
     public void applyProgress(WorkerState worker, AttemptProgress progress) {
@@ -117,6 +132,7 @@ public final class Divisions {
     public void acceptPiece(Task task, PartitionInfo info, WorkerState worker) {
         boolean isUseful =
                 info.hasPieceRange()
+                        && (info.getKey().getPieceId() == 0) == task.publishesRuns()
                         && !task.isIndivisible
                         && !task.partition.isAvailable()
                         && !task.partition.isRestorable();
@@ -127,7 +143,7 @@ public final class Divisions {
         }
         Division division = isUseful ? task.division : null;
         storePiece(division, info, worker);
-        if (division != null && exceedsDiskBudget(division, worker)) {
+        if (division != null && !task.publishesRuns() && exceedsDiskBudget(division, worker)) {
             forbidDivision(task, "its pieces need over a quarter of a worker's disk budget");
         }
     }
@@ -150,7 +166,7 @@ public final class Divisions {
     }
 
     private static long sumOutputBytes(Stream<Piece> pieces) {
-        return pieces.filter(piece -> piece.range != null)
+        return pieces.filter(piece -> piece.range != null && !piece.isRun())
                 .mapToLong(piece -> piece.storedBytes)
                 .sum();
     }
@@ -159,9 +175,10 @@ public final class Divisions {
             @Nullable Division division, PartitionInfo info, WorkerState worker) {
         Piece piece = null;
         if (division != null && !worker.isUnreachable()) {
-            piece = division.findPiece(info.getKey().getPieceId());
+            piece = division.findPiece(Piece.getId(info.getKey()));
             if (piece == null && (piece = division.addPiece(info)) != null) {
                 piece.stage.job.addPieceMicros(piece.computeMicros);
+                piece.stage.results.addSpilledBytes(piece.isRun() ? info.getSpilledBytes() : 0);
             }
         }
         if (piece == null) {
@@ -247,6 +264,7 @@ public final class Divisions {
             endDivision(task);
             return;
         }
+        task.stage.results.withdrawRuns(task);
         List.copyOf(division.getPieces()).stream()
                 .filter(piece -> !piece.isAvailable())
                 .forEach(piece -> discardPiece(piece, true));
@@ -257,6 +275,7 @@ public final class Divisions {
                 .forEach(attempts::cancelAttempt);
         Division.Coverage coverage = division.computeCoverage();
         coverage.unusedAttempts().forEach(attempts::cancelAttempt);
+        task.stage.results.recordRuns(task, coverage.runs());
         for (Attempt attempt : task.attempts) {
             attempts.updatePieces(
                     attempt, coverage.piecesByHead().getOrDefault(attempt, List.of()));
@@ -273,9 +292,36 @@ public final class Divisions {
                                 .anyMatch(attempt -> attempt.needsInputs() || attempt.isHanging));
     }
 
+    /** Makes the runs in the completion {@code record} of {@code stage} its partitions. */
+    public void promoteRuns(StageRun stage, StageCompleted record) {
+        List<Task> tasks = stage.partitions.stream().map(partition -> partition.task).toList();
+        Map<Task, List<Piece>> runsByTask = new HashMap<>();
+        tasks.forEach(task -> runsByTask.put(task, stage.results.withdrawRuns(task)));
+        stage.createRunPartitions(record);
+        for (Task task : tasks) {
+            Division division = task.division;
+            List<Piece> runs = Objects.requireNonNull(runsByTask.get(task));
+            if (division == null || runs.isEmpty()) {
+                continue;
+            }
+            for (Piece run : runs) {
+                Partition partition =
+                        Objects.requireNonNull(stage.findPartition(task.index, run.id));
+                stage.results.recordResult(
+                        partition, JobProgress.describeResult(record, partition));
+                stage.job.addPieceMicros(-run.computeMicros);
+                division.removePiece(run);
+                catalog.replaceRun(run, partition);
+            }
+            endDivision(task);
+        }
+        stage.partitions.forEach(lineage::markChanged);
+    }
+
     private void endDivision(Task task) {
         Division division = task.division;
         if (division != null) {
+            task.stage.results.withdrawRuns(task);
             List.copyOf(division.getPieces()).forEach(piece -> discardPiece(piece, true));
             task.division = null;
             dividedTasks.remove(task);
@@ -288,7 +334,7 @@ public final class Divisions {
         Division division = piece.task.division;
         if (division != null && piece.isCurrent()) {
             division.removePiece(piece);
-            piece.holders.forEach(holder -> catalog.deleteCopy(piece, holder));
+            catalog.deletePiece(piece);
             JobRun job = piece.stage.job;
             job.addPieceMicros(-piece.computeMicros);
             job.addRecomputedMicros(isWasted ? piece.computeMicros : 0);

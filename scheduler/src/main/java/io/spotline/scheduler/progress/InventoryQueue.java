@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the workers' copies of completed stages, and adds them to the catalog stage by stage.
@@ -58,9 +59,12 @@ public final class InventoryQueue {
         if (job == null) {
             return;
         }
-        List<Partition> partitions = findCompletedPartitions(job, stageId.stageIndex());
+        List<@Nullable Partition> partitions = findCompletedPartitions(job, stageId.stageIndex());
         // This sequential read also loads the partitions into the cache for the random ones below.
-        long[] digests = partitions.stream().mapToLong(partition -> partition.digest).toArray();
+        long[] digests =
+                partitions.stream()
+                        .mapToLong(partition -> partition == null ? 0 : partition.digest)
+                        .toArray();
         for (Entry entry : entries) {
             // A later registration can have replaced this one.
             if (entry.worker().isRegistered) {
@@ -70,21 +74,30 @@ public final class InventoryQueue {
         lineage.propagateChanges();
     }
 
-    /** Returns no partitions unless the stage has replicated digests and workers can hold it. */
-    private static List<Partition> findCompletedPartitions(JobRun job, int stageIndex) {
+    /**
+     * Returns each task's partition, or null if it has runs. Returns none unless the stage has
+     * replicated digests and workers can hold it.
+     */
+    private static List<@Nullable Partition> findCompletedPartitions(JobRun job, int stageIndex) {
         StageRun stage = job.findStage(stageIndex);
-        return stage != null && stage.isCompleted() && !stage.isSink()
-                ? stage.partitions
-                : List.of();
+        List<@Nullable Partition> partitions = new ArrayList<>();
+        if (stage != null && stage.isCompleted() && !stage.isSink()) {
+            for (int index = 0; index < stage.layout.getTaskCount(); index++) {
+                partitions.add(stage.findPartition(index, 0));
+            }
+        }
+        return partitions;
     }
 
-    private void adoptEntry(Entry entry, List<Partition> partitions, long[] digests) {
+    private void adoptEntry(Entry entry, List<@Nullable Partition> partitions, long[] digests) {
         StageInventory inventory = entry.inventory();
         int rowCount = Math.min(inventory.getPartitionIndexesCount(), inventory.getDigestsCount());
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int index = inventory.getPartitionIndexes(rowIndex);
             long digest = inventory.getDigests(rowIndex);
-            if (index < 0 || index >= digests.length) {
+            Partition partition =
+                    index >= 0 && index < digests.length ? partitions.get(index) : null;
+            if (partition == null) {
                 outbox.getMessage(entry.worker())
                         .addDeletedPartitions(
                                 PartitionKey.newBuilder()
@@ -92,9 +105,9 @@ public final class InventoryQueue {
                                         .setStageIndex(inventory.getStageIndex())
                                         .setPartitionIndex(index));
             } else if (digests[index] == digest) {
-                catalog.acceptCopy(partitions.get(index), entry.worker());
+                catalog.acceptCopy(partition, entry.worker());
             } else {
-                catalog.rejectDigest(partitions.get(index), digest);
+                catalog.rejectDigest(partition, digest);
             }
         }
     }

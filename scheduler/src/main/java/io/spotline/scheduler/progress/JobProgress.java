@@ -17,9 +17,14 @@ import io.spotline.scheduler.report.JobReports;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
 public final class JobProgress {
@@ -34,8 +39,12 @@ public final class JobProgress {
         this.outbox = outbox;
     }
 
-    /** A stage's completion and its consumers' layouts share one batch, and so one round trip. */
-    public void proposeRecords(JobRun job) {
+    /**
+     * A stage's completion and its consumers' layouts share one batch, and so one round trip.
+     *
+     * @param promoteRuns is called with each stage that completes with runs, and its record
+     */
+    public void proposeRecords(JobRun job, BiConsumer<StageRun, StageCompleted> promoteRuns) {
         proposeFailure(job);
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
             if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
@@ -64,9 +73,12 @@ public final class JobProgress {
                     && stage.isResolved()
                     && stage.results.count == stage.partitions.size()) {
                 markCompletionProposed(stage);
+                StageCompleted completion = describeCompletion(stage);
+                if (completion.getTaskIndexesCount() > 0) {
+                    promoteRuns.accept(stage, completion);
+                }
                 outbox.proposeRecord(
-                        job.id,
-                        MetadataRecord.newBuilder().setStageCompleted(describeCompletion(stage)));
+                        job.id, MetadataRecord.newBuilder().setStageCompleted(completion));
                 job.advancedStages.addAll(stage.consumers);
             }
         }
@@ -132,18 +144,15 @@ public final class JobProgress {
 
     public void applyCompletion(JobRun job, StageCompleted record, long timeMicros) {
         StageRun stage = job.stages.get(record.getStageIndex());
+        if (record.getTaskIndexesCount() > 0 && !stage.hasRunPartitions()) {
+            // An earlier leader has proposed the record, so no task has started.
+            stage.partitions.forEach(partition -> lineage.updateDemand(partition.task, false));
+            stage.createRunPartitions(record);
+        }
         for (Partition partition : stage.partitions) {
             int index = partition.index;
             if (!partition.hasResult) {
-                stage.results.recordResult(
-                        partition,
-                        PartitionInfo.newBuilder()
-                                .setDigest(record.getDigests(index))
-                                .setRecordCount(record.getRecordCounts(index))
-                                .setRawBytes(record.getRawBytes(index))
-                                .setStoredBytes(record.getStoredBytes(index))
-                                .setComputeMicros(record.getComputeMicros(index))
-                                .build());
+                stage.results.recordResult(partition, describeResult(record, partition));
                 partition.recordObject(stage.isSink() ? record.getObjectIds(index) : 0);
                 lineage.markChanged(partition);
             }
@@ -177,13 +186,37 @@ public final class JobProgress {
         job.isEnding = true;
     }
 
+    static PartitionInfo describeResult(StageCompleted record, Partition partition) {
+        return PartitionInfo.newBuilder()
+                .setDigest(record.getDigests(partition.index))
+                .setRecordCount(record.getRecordCounts(partition.index))
+                .setRawBytes(record.getRawBytes(partition.index))
+                .setStoredBytes(record.getStoredBytes(partition.index))
+                .setComputeMicros(record.getComputeMicros(partition.index))
+                .build();
+    }
+
     private static StageCompleted describeCompletion(StageRun stage) {
         StageCompleted.Builder record =
                 StageCompleted.newBuilder()
                         .setStageIndex(stage.index)
                         .setSpilledBytes(stage.results.spilledBytes)
                         .addAllHeavyBuckets(stage.results.listHeavyBuckets());
+        List<Partition> files = new ArrayList<>();
         for (Partition partition : stage.partitions) {
+            files.addAll(
+                    partition.hasResult
+                            ? List.of(partition)
+                            : stage.results.getRuns(partition.task));
+        }
+        for (Partition partition : files) {
+            if (files.size() > stage.partitions.size()) {
+                record.addTaskIndexes(partition.task.index)
+                        .addFirstPositions(
+                                partition instanceof Piece run
+                                        ? Objects.requireNonNull(run.range).getFirst()
+                                        : 0);
+            }
             record.addDigests(partition.digest)
                     .addRecordCounts(partition.recordCount)
                     .addRawBytes(partition.rawBytes)

@@ -13,7 +13,9 @@ import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.ShardCatalog;
 import io.spotline.scheduler.transfer.Replicator;
+import java.util.List;
 
 /** Records which workers hold which partitions, and checks every reported digest. */
 public final class PartitionCatalog {
@@ -21,6 +23,7 @@ public final class PartitionCatalog {
     private final Attempts attempts;
     private final LocationPublisher locations;
     private final Replicator replicator;
+    private final ShardCatalog shards;
     private final JobProgress progress;
     private final Outbox outbox;
 
@@ -29,12 +32,14 @@ public final class PartitionCatalog {
             Attempts attempts,
             LocationPublisher locations,
             Replicator replicator,
+            ShardCatalog shards,
             JobProgress progress,
             Outbox outbox) {
         this.lineage = lineage;
         this.attempts = attempts;
         this.locations = locations;
         this.replicator = replicator;
+        this.shards = shards;
         this.progress = progress;
         this.outbox = outbox;
     }
@@ -77,7 +82,7 @@ public final class PartitionCatalog {
         outbox.logMessage(
                 partition.stage.job.id,
                 "discarded a second result of partition %d of %s from %s, whose digest differs from the first; a rebuild of this stage can fail the job as nondeterministic"
-                        .formatted(partition.index, partition.stage, worker));
+                        .formatted(partition.task.index, partition.stage, worker));
         // A worker that already held the partition has kept that file.
         if (!partition.holders.contains(worker)) {
             deleteCopy(partition, worker);
@@ -99,13 +104,14 @@ public final class PartitionCatalog {
         if (partition instanceof Piece piece && !piece.isCurrent()) {
             deleteCopy(piece, worker);
         } else if (!partition.holders.contains(worker)) {
+            boolean wasAvailable = partition.isAvailable();
             partition.stage.copies.holderCount += partition instanceof Piece ? 0 : 1;
             partition.holders = ImmutableLists.addElement(partition.holders, worker);
             worker.addPartition(partition);
             if (!partition.stage.isRetained() && !(partition instanceof Piece)) {
                 partition.stage.job.obsoleteStages.add(partition.stage);
             }
-            announceHolders(partition, partition.holders.size() == 1);
+            announceHolders(partition, !wasAvailable);
         }
     }
 
@@ -115,13 +121,26 @@ public final class PartitionCatalog {
             partition.stage.copies.holderCount -= partition instanceof Piece ? 0 : 1;
             partition.holders = ImmutableLists.removeElement(partition.holders, worker);
             worker.removePartition(partition);
-            announceHolders(partition, partition.holders.isEmpty());
+            announceHolders(partition, !partition.isAvailable());
         }
     }
 
     void deleteCopy(Partition partition, WorkerState worker) {
         outbox.getMessage(worker).addDeletedPartitions(partition.createKey());
         removeHolder(partition, worker);
+    }
+
+    void deletePiece(Piece piece) {
+        shards.discardCodeword(piece);
+        piece.holders.forEach(holder -> deleteCopy(piece, holder));
+    }
+
+    /** Gives the holders and the shards of {@code run} to {@code partition}, which replaces it. */
+    void replaceRun(Piece run, Partition partition) {
+        List<WorkerState> holders = run.holders;
+        holders.forEach(holder -> addHolder(partition, holder));
+        shards.moveCodeword(run, partition);
+        holders.forEach(holder -> removeHolder(run, holder));
     }
 
     private void announceHolders(Partition partition, boolean hasAvailabilityChanged) {
@@ -135,6 +154,7 @@ public final class PartitionCatalog {
             locations.updateHolders(partition);
         }
         replicator.markChanged(partition);
+        shards.markChanged(partition);
     }
 
     private static Failure describeNondeterminism(Partition partition, long digest) {
@@ -145,14 +165,14 @@ public final class PartitionCatalog {
                         String.format(
                                 "nondeterministic function: two runs of partition %d of %s gave different records (digests %s and %s)."
                                         + " One of the operators [%s] depends on something other than its input, such as time, random numbers or shared state",
-                                partition.index,
+                                partition.task.index,
                                 partition.stage,
                                 Identifiers.formatId(partition.digest),
                                 Identifiers.formatId(digest),
                                 operatorNames))
                 .setStageName(plan.getName())
                 .setOperatorName(operatorNames)
-                .setInput("partition " + partition.index)
+                .setInput("partition " + partition.task.index)
                 .build();
     }
 }

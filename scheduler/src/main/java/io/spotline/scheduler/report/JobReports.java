@@ -11,6 +11,7 @@ import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Locale;
@@ -68,8 +69,15 @@ public final class JobReports {
                         .addAllOperatorNames(stage.plan.getOperatorNamesList())
                         .setOutputKind(formatConstant(stage.plan.getOutputKind()))
                         .setDivision(formatConstant(stage.plan.getDivision()))
-                        .setTaskCount(stage.partitions.size())
-                        .setFinishedTaskCount(stage.results.count)
+                        .setRunBoundaries(formatConstant(stage.plan.getRunBoundaries()))
+                        .setTaskCount(stage.layout.getTaskCount())
+                        .setFinishedTaskCount(
+                                Math.min(stage.results.count, stage.layout.getTaskCount()))
+                        .setRunCount(stage.hasRunPartitions() ? stage.partitions.size() : 0)
+                        .setStripeCount(stage.copies.stripeCount)
+                        .setParityCount(
+                                StageGrid.countParityShards(
+                                        stage, stage.copies.stripeCount, stage.copies.chosenCount))
                         .setRunningTaskCount(stage.attempts.size())
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount)
@@ -91,15 +99,19 @@ public final class JobReports {
             }
         }
         long recordCount = 0;
+        long[] taskMicros = new long[stage.layout.getTaskCount()];
+        long[] taskBytes = new long[taskMicros.length];
         for (Partition partition : stage.partitions) {
+            int index = partition.task.index;
             recordCount += partition.recordCount;
-            if (partition.computeMicros / 1e6 > report.getMaxTaskSeconds()) {
-                report.setMaxTaskSeconds(partition.computeMicros / 1e6)
-                        .setSlowestPartitionIndex(partition.index);
+            taskMicros[index] += partition.computeMicros;
+            taskBytes[index] += partition.rawBytes;
+            if (taskMicros[index] / 1e6 > report.getMaxTaskSeconds()) {
+                report.setMaxTaskSeconds(taskMicros[index] / 1e6).setSlowestPartitionIndex(index);
             }
-            if ((double) partition.rawBytes > report.getMaxPartitionBytes()) {
-                report.setMaxPartitionBytes((double) partition.rawBytes)
-                        .setLargestPartitionIndex(partition.index);
+            if ((double) taskBytes[index] > report.getMaxPartitionBytes()) {
+                report.setMaxPartitionBytes((double) taskBytes[index])
+                        .setLargestPartitionIndex(index);
             }
         }
         return report.setSourceBytes((double) stage.sourceBytes)
@@ -124,7 +136,7 @@ public final class JobReports {
                 .setRelease(worker.release)
                 .setSlotCount(worker.slotCount)
                 .setRunningTaskCount(Math.min(worker.load, worker.slotCount))
-                .setStoredBytes((double) worker.storedBytes)
+                .setStoredBytes((double) worker.getUsedBytes())
                 .setDiskBudgetBytes((double) worker.diskBudgetBytes)
                 .setDraining(worker.isDraining)
                 .setAgeSeconds((nowMicros - worker.startMicros) / 1e6)

@@ -1,6 +1,5 @@
 package io.spotline.scheduler.state;
 
-import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.PositionRange;
 import java.util.List;
 
@@ -34,6 +33,9 @@ public final class Attempt {
     /** The time between the attempt's pieces; 0 if it writes at most one. */
     public final long pieceIntervalMicros;
 
+    /** See {@code TaskSpec.publishes_runs}. */
+    public final boolean publishesRuns;
+
     public final AttemptForecast forecast;
 
     /** Whether this head has finished its own range. */
@@ -66,20 +68,25 @@ public final class Attempt {
         range = gap.range();
         isIsolated = task.needsIsolation();
         extracts = gap.extracts();
+        publishesRuns = task.publishesRuns();
         pieceIntervalMicros =
-                task.division == null || range.getFirst() == 0
-                        ? 0
-                        : task.division.getPieceIntervalMicros();
+                Math.max(
+                        publishesRuns && task.stage.isDivisible()
+                                ? task.stage.copies.runIntervalMicros
+                                : 0,
+                        task.division == null || isHead()
+                                ? 0
+                                : task.division.getPieceIntervalMicros());
         forecast = new AttemptForecast(gap.estimatedMicros());
     }
 
     /** Returns whether the attempt writes the task's partition, rather than pieces. */
     public boolean isHead() {
-        return range.getFirst() == 0;
+        return !publishesRuns && range.getFirst() == task.range.getFirst();
     }
 
     public boolean isPartial() {
-        return !isHead() || range.getEnd() != Positions.END;
+        return range.getFirst() != task.range.getFirst() || range.getEnd() != task.range.getEnd();
     }
 
     /** Returns whether the attempt has yet to fetch partitions of earlier stages. */

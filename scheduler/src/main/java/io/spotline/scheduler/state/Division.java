@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A task that several attempts compute together. Its head covers the positions from 0 and writes
- * the partition. Every later position needs a stored piece, or an attempt that will store one.
+ * the partition. Every later position needs a stored piece, or an attempt that will store one. A
+ * task that publishes runs has no head.
  */
 public final class Division {
     /**
@@ -35,17 +36,23 @@ public final class Division {
 
     /** Positions without a piece or an attempt. The gap at position 0 needs a head. */
     public record Gap(PositionRange range, long estimatedMicros, List<Piece> extracts) {
-        public static final Gap WHOLE_TASK = new Gap(Positions.WHOLE_TASK, 0, List.of());
+        public static Gap coverTask(Task task) {
+            return new Gap(task.range, 0, List.of());
+        }
     }
 
     /**
      * What a task still needs.
      *
+     * @param runs the runs of all positions, or none
      * @param piecesByHead for each head whose later positions all have pieces, those pieces
      * @param unusedAttempts attempts whose pieces no head would read
      */
     public record Coverage(
-            List<Gap> gaps, Map<Attempt, List<Piece>> piecesByHead, List<Attempt> unusedAttempts) {}
+            List<Gap> gaps,
+            List<Piece> runs,
+            Map<Attempt, List<Piece>> piecesByHead,
+            List<Attempt> unusedAttempts) {}
 
     public final Task task;
     private final Map<Long, Piece> piecesById = new LinkedHashMap<>();
@@ -128,9 +135,7 @@ public final class Division {
             }
         }
         Walk walk = new Walk(writersByFirst);
-        if (heads.isEmpty()) {
-            walk.followPositions(0);
-        }
+        List<Piece> runs = heads.isEmpty() ? walk.followPositions(task.range.getFirst()) : null;
         Map<Attempt, List<Piece>> piecesByHead = new HashMap<>();
         for (Attempt head : heads) {
             List<Piece> pieces = walk.followPositions(head.range.getEnd());
@@ -145,7 +150,11 @@ public final class Division {
                         unusedAttempts.addAll(writers);
                     }
                 });
-        return new Coverage(List.copyOf(walk.gapsByFirst.values()), piecesByHead, unusedAttempts);
+        return new Coverage(
+                List.copyOf(walk.gapsByFirst.values()),
+                runs != null && task.publishesRuns() ? runs : List.of(),
+                piecesByHead,
+                unusedAttempts);
     }
 
     private final class Walk {
@@ -161,7 +170,7 @@ public final class Division {
         @Nullable List<Piece> followPositions(long firstPosition) {
             List<Piece> pieces = new ArrayList<>();
             boolean isComplete = true;
-            for (long position = firstPosition; position < Positions.END; ) {
+            for (long position = firstPosition; position < task.range.getEnd(); ) {
                 Piece piece = outputsByFirst.get(position);
                 if (piece != null && piece.range != null) {
                     pieces.add(piece);
@@ -177,7 +186,7 @@ public final class Division {
         }
 
         private long addGap(long first) {
-            long end = Positions.END;
+            long end = task.range.getEnd();
             for (NavigableMap<Long, ?> starts :
                     List.of(outputsByFirst, writersByFirst, offersByFirst)) {
                 Long start = starts.higherKey(first);

@@ -33,6 +33,10 @@ public final class Edge {
         producer.lineage.wideDemandCount++;
     }
 
+    public boolean isShuffle() {
+        return !isNarrow && !isSideInput;
+    }
+
     /** Adds {@code demandChange}, which is 1 or -1, to the demand for every partition. */
     void addWideDemand(int demandChange, Queue<Partition> changedPartitions) {
         StageLineage lineage = producer.lineage;

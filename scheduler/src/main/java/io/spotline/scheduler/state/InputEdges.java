@@ -1,13 +1,16 @@
 package io.spotline.scheduler.state;
 
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The input {@link Edge}s of one stage: what each task reads, demands and waits for. */
 public final class InputEdges {
@@ -77,6 +80,11 @@ public final class InputEdges {
         return StageLayouts.computeInputRanges(stage.plan, shapes, stage.layout, task.index);
     }
 
+    /** Returns the key positions that {@code task} reads from input 0, which is a shuffle. */
+    public PositionRange computeKeyRange(Task task) {
+        return Positions.computeKeyRange(computeRanges(task).getFirst());
+    }
+
     public boolean hasNarrowEdge() {
         return !narrowEdges.isEmpty();
     }
@@ -127,6 +135,16 @@ public final class InputEdges {
         return stage.plan.hasSource()
                 ? (double) stage.plan.getSource().getTasks(task.index).getEstimatedBytes()
                 : meanTaskBytes;
+    }
+
+    /** Returns the grid of the first input that is read from relays, if any. */
+    public @Nullable StageGrid findInputGrid() {
+        for (Edge edge : wideEdges) {
+            if (!edge.isSideInput && edge.producer.copies.grid != null) {
+                return edge.producer.copies.grid;
+            }
+        }
+        return null;
     }
 
     /** Returns whether a wide edge lacks a partition. */

@@ -189,9 +189,7 @@ public final class JobRun {
     /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
     public @Nullable Partition findPartition(PartitionKey key) {
         StageRun stage = findStage(key.getStageIndex());
-        List<Partition> partitions = stage == null ? List.of() : stage.partitions;
-        int index = key.getPartitionIndex();
-        return index >= 0 && index < partitions.size() ? partitions.get(index) : null;
+        return stage == null ? null : stage.findPartition(key.getPartitionIndex(), key.getRunId());
     }
 
     public double getElapsedSeconds(long nowMicros) {

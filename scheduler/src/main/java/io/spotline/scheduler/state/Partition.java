@@ -1,7 +1,11 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** The stored output of one {@link Task}, and where it is. */
 public sealed class Partition permits Piece {
     public final StageRun stage;
-    public final int index;
+
+    /** Into {@link StageRun#partitions}. It is the task's index unless the stage has runs. */
+    public int index;
+
+    /** See {@code PartitionKey.run_id}. */
+    public final long runId;
 
     public final Task task;
 
@@ -32,6 +41,9 @@ public sealed class Partition permits Piece {
     public List<WorkerState> holders = List.of();
     public List<WorkerState> plannedHolders = List.of();
 
+    /** The file's shards on the relays; null unless it has a holder or can be decoded. */
+    public @Nullable Codeword codeword;
+
     /** The holders that readers have been told about. */
     public @Nullable WorkerState primaryHolder;
 
@@ -44,37 +56,67 @@ public sealed class Partition permits Piece {
     public byte minCopyCount;
 
     Partition(StageRun stage, int index) {
-        this.stage = stage;
-        this.index = index;
-        task = new Task(this);
+        this(stage, index, Positions.WHOLE_TASK, 0);
     }
 
-    /** Creates a piece of {@code task}. */
+    Partition(StageRun stage, int taskIndex, PositionRange range, long runId) {
+        this.stage = stage;
+        this.runId = runId;
+        index = taskIndex;
+        task = new Task(this, range);
+    }
+
+    /** Creates a piece or a run of {@code task}. */
     Partition(Task task, PartitionInfo info) {
         this.task = task;
         stage = task.stage;
         index = task.index;
+        runId = info.getKey().getRunId();
         hasResult = true;
         digest = info.getDigest();
+        recordCount = info.getRecordCount();
+        rawBytes = info.getRawBytes();
         storedBytes = info.getStoredBytes();
         computeMicros = info.getComputeMicros();
     }
 
     /** Returns the number of workers without a notice that should hold this file. */
     public int getTargetCopyCount() {
-        return Math.max(minCopyCount, stage.copies.targetCount);
+        return Math.max(minCopyCount, stage.copies.getHolderTarget());
     }
 
     public PartitionKey createKey() {
         return PartitionKey.newBuilder()
                 .setJobId(stage.job.id)
                 .setStageIndex(stage.index)
-                .setPartitionIndex(index)
+                .setPartitionIndex(task.index)
+                .setRunId(runId)
                 .build();
     }
 
+    public Transfer.Builder createTransfer(long transferId, TransferKind kind) {
+        return Transfer.newBuilder()
+                .setTransferId(transferId)
+                .setKind(kind)
+                .setKey(createKey())
+                .setDigest(digest);
+    }
+
     public boolean isAvailable() {
-        return stage.isSink() ? objectId != 0 : !holders.isEmpty();
+        return stage.isSink() ? objectId != 0 : isOnWorkers();
+    }
+
+    final boolean isOnWorkers() {
+        return !holders.isEmpty() || (codeword != null && codeword.isDecodable());
+    }
+
+    /** Returns false once runs have replaced this partition, or a piece has been discarded. */
+    public boolean isCurrent() {
+        return stage.partitions.get(index) == this;
+    }
+
+    void renumber(int newIndex) {
+        index = newIndex;
     }
 
     public boolean isRequired() {

@@ -4,11 +4,14 @@ import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file that exists only while a task is divided: the output of a range of the task, or an extract
- * of its input. Workers hold and copy it like a partition.
+ * of its input. Workers hold and copy it like a partition. A run is a piece until its stage
+ * completes.
  */
 public final class Piece extends Partition {
     public final long id;
@@ -23,28 +26,52 @@ public final class Piece extends Partition {
     Piece(Division division, PartitionInfo info) {
         super(division.task, info);
         this.division = division;
-        id = info.getKey().getPieceId();
+        id = getId(info.getKey());
         inputDigests = info.getInputDigests();
         range = info.hasPieceRange() ? info.getPieceRange() : null;
     }
 
-    /** Returns whether the task can still use this piece. */
+    public static long getId(PartitionKey key) {
+        return key.getPieceId() != 0 ? key.getPieceId() : key.getRunId();
+    }
+
+    public boolean isRun() {
+        return id == runId;
+    }
+
+    @Override
     public boolean isCurrent() {
         return task.division == division && division.findPiece(id) == this;
     }
 
     @Override
     public PartitionKey createKey() {
-        return super.createKey().toBuilder().setPieceId(id).build();
+        return isRun() ? super.createKey() : super.createKey().toBuilder().setPieceId(id).build();
+    }
+
+    @Override
+    public Transfer.Builder createTransfer(long transferId, TransferKind kind) {
+        Transfer.Builder transfer = super.createTransfer(transferId, kind);
+        return range == null
+                ? transfer
+                : transfer.setPieceRange(range).setInputDigests(inputDigests);
     }
 
     @Override
     public boolean isAvailable() {
-        return !holders.isEmpty();
+        return isOnWorkers();
     }
 
     @Override
     public int getTargetCopyCount() {
-        return range != null && isCurrent() ? division.getCopyCount() : 0;
+        if (range == null || !isCurrent()) {
+            return 0;
+        }
+        if (!isRun()) {
+            return division.getCopyCount();
+        }
+        return Math.max(
+                super.getTargetCopyCount(),
+                stage.copies.grid == null ? division.getCopyCount() : 0);
     }
 }

@@ -1,8 +1,13 @@
 package io.spotline.scheduler.state;
 
+import org.jspecify.annotations.Nullable;
+
 /** How many workers should hold, and do hold, the partitions of one stage. */
 public final class StageCopies {
-    /** The number of workers without a notice that should hold each partition; 0 to only keep. */
+    /**
+     * The number of workers without a notice that should hold each partition; 0 to only keep. For a
+     * striped stage it selects the parity instead; see {@link StageGrid#countParityShards}.
+     */
     public int targetCount;
 
     /** The count that the policy chose while the stage was in the frontier; 0 before that. */
@@ -16,6 +21,20 @@ public final class StageCopies {
 
     /** The sum of the partitions' holder counts. */
     public int holderCount;
+
+    /** Null unless the stage is striped. */
+    public @Nullable StageGrid grid;
+
+    /** The column count of the latest {@link #grid}, for reports. */
+    public int stripeCount;
+
+    /** The time between the runs of one attempt; 0 if it writes one. */
+    public long runIntervalMicros;
+
+    /** Returns the number of workers without a notice that should hold each whole file. */
+    int getHolderTarget() {
+        return grid == null ? targetCount : Math.min(1, targetCount);
+    }
 
     /** Returns whether {@code copyCount} exceeds the previous target, so that copies are due. */
     public boolean changeTarget(int copyCount) {

@@ -3,7 +3,9 @@ package io.spotline.scheduler.state;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StageCompleted;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -11,6 +13,11 @@ import java.util.TreeMap;
 public final class StageResults {
     private final StageRun stage;
     private final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
+
+    /**
+     * The tasks whose runs cover all positions, until the stage completes. They count as results.
+     */
+    private final Map<Task, List<Piece>> runsByTask = new HashMap<>();
 
     public int count;
     public long rawBytes;
@@ -28,20 +35,67 @@ public final class StageResults {
 
     /** Fixes the digest and the sizes of {@code partition}, which has no result yet. */
     public void recordResult(Partition partition, PartitionInfo info) {
+        withdrawRuns(partition.task);
         partition.hasResult = true;
         partition.digest = info.getDigest();
         partition.recordCount = info.getRecordCount();
         partition.rawBytes = info.getRawBytes();
         partition.storedBytes = info.getStoredBytes();
         partition.computeMicros = info.getComputeMicros();
-        rawBytes += info.getRawBytes();
-        storedBytes += info.getStoredBytes();
-        computeMicros += info.getComputeMicros();
         maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
-        spilledBytes += info.getSpilledBytes();
+        addSpilledBytes(info.getSpilledBytes());
         addHeavyBuckets(info.getHeavyBucketsList());
-        stage.job.writtenBytes += stage.isSink() ? 0 : info.getStoredBytes();
-        stage.job.usefulMicros += info.getComputeMicros();
+        addFile(partition, 1);
+        countResult();
+    }
+
+    public void addSpilledBytes(long byteCount) {
+        spilledBytes += byteCount;
+    }
+
+    /** Counts {@code runs} as the result of {@code task}, instead of earlier ones. */
+    public void recordRuns(Task task, List<Piece> runs) {
+        withdrawRuns(task);
+        if (!runs.isEmpty()) {
+            runsByTask.put(task, runs);
+            maxTaskMicros =
+                    Math.max(
+                            maxTaskMicros, runs.stream().mapToLong(run -> run.computeMicros).sum());
+            runs.forEach(run -> addRun(run, 1));
+            countResult();
+        }
+    }
+
+    /** Returns the runs of {@code task} that no longer count as its result. */
+    public List<Piece> withdrawRuns(Task task) {
+        List<Piece> runs = runsByTask.isEmpty() ? null : runsByTask.remove(task);
+        if (runs == null) {
+            return List.of();
+        }
+        runs.forEach(run -> addRun(run, -1));
+        count--;
+        return runs;
+    }
+
+    /** Returns the runs that are the result of {@code task}, if any. */
+    public List<Piece> getRuns(Task task) {
+        return runsByTask.getOrDefault(task, List.of());
+    }
+
+    private void addRun(Piece run, int sign) {
+        addFile(run, sign);
+        stage.job.addPieceMicros(-sign * run.computeMicros);
+    }
+
+    private void addFile(Partition file, int sign) {
+        rawBytes += sign * file.rawBytes;
+        storedBytes += sign * file.storedBytes;
+        computeMicros += sign * file.computeMicros;
+        stage.job.writtenBytes += stage.isSink() ? 0 : sign * file.storedBytes;
+        stage.job.usefulMicros += sign * file.computeMicros;
+    }
+
+    private void countResult() {
         if (++count == stage.partitions.size()) {
             stage.job.advancedStages.add(stage);
         }

@@ -1,11 +1,15 @@
 package io.spotline.scheduler.state;
 
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one stage of a running job. */
 public final class StageRun {
@@ -43,8 +48,14 @@ public final class StageRun {
 
     // Empty until the stage is resolved.
     public StageLayout layout = StageLayout.getDefaultInstance();
+
+    /** One per task until the stage completes, and then one per run of a task that has runs. */
     public List<Partition> partitions = List.of();
+
     public List<Task> tasksByRank = List.of();
+
+    /** The index of each task's first partition; null unless the stage has completed with runs. */
+    private int @Nullable [] firstIndexesByTask;
 
     public final StageProgress progress = new StageProgress();
     public final StageResults results = new StageResults(this);
@@ -123,12 +134,96 @@ public final class StageRun {
         }
         tasksByRank = tasks.toList();
         for (int rank = 0; rank < tasksByRank.size(); rank++) {
-            tasksByRank.get(rank).rank = rank;
+            tasksByRank.get(rank).setRank(rank);
         }
         if (ConditionalStages.isConditional(plan)) {
             sourceBytes = sumSourceBytes();
             job.updateUsedStages();
         }
+    }
+
+    /** Replaces the partition of each task that has runs in {@code record} by one per run. */
+    public void createRunPartitions(StageCompleted record) {
+        int rowCount = record.getTaskIndexesCount();
+        List<Partition> rows = new ArrayList<>(rowCount);
+        int[] firstIndexes = new int[partitions.size() + 1];
+        for (int row = 0; row < rowCount; row++) {
+            int taskIndex = record.getTaskIndexes(row);
+            boolean isLast = row + 1 == rowCount || record.getTaskIndexes(row + 1) != taskIndex;
+            PositionRange range =
+                    Positions.createRange(
+                            record.getFirstPositions(row),
+                            isLast ? Positions.END : record.getFirstPositions(row + 1));
+            Partition partition =
+                    range.equals(Positions.WHOLE_TASK)
+                            ? partitions.get(taskIndex)
+                            : new Partition(this, taskIndex, range, record.getDigests(row));
+            partition.renumber(row);
+            partition.task.setRank(row);
+            rows.add(partition);
+            firstIndexes[taskIndex + 1] = row + 1;
+        }
+        firstIndexesByTask = firstIndexes;
+        partitions = List.copyOf(rows);
+        tasksByRank = rows.stream().map(partition -> partition.task).toList();
+        lineage.missingIndexes.clear();
+        lineage.runnableRanks.clear();
+        lineage.restorableIndexes.clear();
+    }
+
+    public boolean hasRunPartitions() {
+        return firstIndexesByTask != null;
+    }
+
+    /** Returns whether a file with {@code key} is a piece of its task's division. */
+    public boolean isPiece(PartitionKey key) {
+        return key.getPieceId() != 0 || (key.getRunId() != 0 && !progress.isCompletionProposed);
+    }
+
+    /**
+     * Returns the partition with these ids or, until the stage completes, that of the run's task.
+     */
+    public @Nullable Partition findPartition(int taskIndex, long runId) {
+        if (taskIndex < 0 || taskIndex >= layout.getTaskCount()) {
+            return null;
+        }
+        if (firstIndexesByTask == null) {
+            return runId == 0 || !progress.isCompletionProposed ? partitions.get(taskIndex) : null;
+        }
+        for (int row = firstIndexesByTask[taskIndex];
+                row < firstIndexesByTask[taskIndex + 1];
+                row++) {
+            if (partitions.get(row).runId == runId) {
+                return partitions.get(row);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the partition or the run of task {@code taskIndex} that has {@code digest}. */
+    public @Nullable Partition findFile(int taskIndex, long digest) {
+        Partition partition = findPartition(taskIndex, 0);
+        if (partition == null) {
+            return findPartition(taskIndex, digest);
+        }
+        if (partition.hasResult) {
+            return partition.digest == digest ? partition : null;
+        }
+        Division division = partition.task.division;
+        return division == null ? null : division.findPiece(digest);
+    }
+
+    /** Returns the partitions, and the runs of divided tasks. */
+    public Stream<Partition> streamFiles() {
+        return partitions.stream()
+                .flatMap(
+                        partition ->
+                                partition.task.division == null
+                                        ? Stream.of(partition)
+                                        : Stream.concat(
+                                                Stream.of(partition),
+                                                partition.task.division.getPieces().stream()
+                                                        .filter(Piece::isRun)));
     }
 
     public static long sumSplitBytes(SourceTask task) {

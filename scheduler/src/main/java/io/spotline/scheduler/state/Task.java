@@ -1,6 +1,9 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.PositionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,9 @@ public final class Task {
     public final StageRun stage;
     public final int index;
     public final Partition partition;
+
+    /** The positions of the partition: all, unless it is a run. */
+    public final PositionRange range;
 
     /** The position in the order in which the stage's tasks are leased. */
     public int rank;
@@ -35,10 +41,41 @@ public final class Task {
 
     private record Measurement(long totalMicros, long positionCount, long restartMicros) {}
 
-    Task(Partition partition) {
+    Task(Partition partition, PositionRange range) {
+        this.range = range;
         this.partition = partition;
         stage = partition.stage;
         index = partition.index;
+    }
+
+    void setRank(int rank) {
+        this.rank = rank;
+    }
+
+    /** Returns whether its attempts publish runs. A task that has a digest must repeat that. */
+    public boolean publishesRuns() {
+        return stage.layout.getRunStep() > 0 && !partition.hasResult;
+    }
+
+    /** Returns where the keys of {@code part} are in the key space, from 0 to 1. */
+    public double estimateKeyFraction(PositionRange part) {
+        PositionRange keys = stage.inputEdges.computeKeyRange(this);
+        return stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
+                ? Positions.computeKeyFraction(
+                        Math.max(keys.getFirst(), part.getFirst()),
+                        Math.min(keys.getEnd(), part.getEnd()))
+                : Positions.computeKeyFraction(keys.getFirst(), keys.getEnd());
+    }
+
+    /** Returns the estimated part of the planned task that {@link #range} covers. */
+    public double estimateRangeFraction() {
+        return partition.runId == 0
+                ? 1
+                : Math.min(
+                        1,
+                        (double) partition.computeMicros
+                                * stage.layout.getTaskCount()
+                                / Math.max(1, stage.results.computeMicros));
     }
 
     /** Returns whether one of the attempts has all of its inputs. */

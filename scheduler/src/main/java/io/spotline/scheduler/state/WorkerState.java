@@ -68,6 +68,12 @@ public final class WorkerState {
     public double scannedDiskFraction;
 
     public final CopyEndpoint copies = new CopyEndpoint();
+    public GridPosition gridPosition = GridPosition.NONE;
+
+    /** The cells whose relay this worker is, oldest first. */
+    public final Set<GridRow.Cell> cells = new LinkedHashSet<>();
+
+    private long shardBytes;
 
     /**
      * Preemptions and failed restores since the last success, and the time until which no work is
@@ -154,8 +160,17 @@ public final class WorkerState {
         storedBytes = partitions.stream().mapToLong(partition -> partition.storedBytes).sum();
     }
 
+    void addShardBytes(long byteCount) {
+        shardBytes += byteCount;
+    }
+
+    /** Returns the size of the worker's files and shards. */
+    public long getUsedBytes() {
+        return storedBytes + shardBytes;
+    }
+
     public double getDiskFraction() {
-        return (double) storedBytes / diskBudgetBytes;
+        return (double) getUsedBytes() / diskBudgetBytes;
     }
 
     /** Returns whether a new attempt of {@code task} would wait here for an overdue attempt. */

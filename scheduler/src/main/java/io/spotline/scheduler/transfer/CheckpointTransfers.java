@@ -4,7 +4,6 @@ import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.MetadataRecord;
-import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
@@ -386,7 +385,7 @@ public final class CheckpointTransfers {
                 return;
             }
             if (!partition.isUploading
-                    && partition.isAvailable()
+                    && !partition.holders.isEmpty()
                     && !partition.stage.job.isEnding) {
                 WorkerState writer = Collections.min(partition.holders, WRITER_ORDER);
                 // Without a holder that reaches the store, the upload waits for another copy.
@@ -411,11 +410,6 @@ public final class CheckpointTransfers {
                 new StoreTransfer(partition, worker, partition.objectId, outbox.getNowMicros()));
         outbox.getMessage(worker)
                 .addTransfers(
-                        Transfer.newBuilder()
-                                .setTransferId(transferId)
-                                .setKind(kind)
-                                .setKey(partition.createKey())
-                                .setDigest(partition.digest)
-                                .setObjectId(partition.objectId));
+                        partition.createTransfer(transferId, kind).setObjectId(partition.objectId));
     }
 }

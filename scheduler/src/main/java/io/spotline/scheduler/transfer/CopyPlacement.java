@@ -171,12 +171,12 @@ public final class CopyPlacement {
                 && !partition.plannedHolders.contains(worker);
     }
 
-    static boolean hasRoom(WorkerState worker, Partition partition) {
+    public static boolean hasRoom(WorkerState worker, Partition partition) {
         double maxFraction =
                 partition.stage.isFrontier()
                         ? MAX_FRONTIER_DISK_FRACTION
                         : MAX_BACKING_DISK_FRACTION;
-        return worker.storedBytes + partition.storedBytes
+        return worker.getUsedBytes() + partition.storedBytes
                         < (long) (maxFraction * (double) worker.diskBudgetBytes)
                 && !worker.isFailing();
     }

@@ -1,6 +1,5 @@
 package io.spotline.scheduler.transfer;
 
-import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.state.CopyEndpoint;
@@ -81,7 +80,7 @@ public final class Replicator {
 
     public void setCopyCount(StageRun stage, int copyCount) {
         if (stage.copies.changeTarget(copyCount)) {
-            stage.partitions.stream().filter(Partition::isAvailable).forEach(this::markChanged);
+            stage.streamFiles().filter(Partition::isAvailable).forEach(this::markChanged);
         }
     }
 
@@ -262,16 +261,10 @@ public final class Replicator {
         }
         endpoint.incomingById.put(transferId, new ActiveCopy(partition, source));
         endpoint.incomingBytes += partition.storedBytes;
-        Transfer.Builder transfer = Transfer.newBuilder();
-        if (partition instanceof Piece piece && piece.range != null) {
-            transfer.setPieceRange(piece.range).setInputDigests(piece.inputDigests);
-        }
         outbox.getMessage(destination)
                 .addTransfers(
-                        transfer.setTransferId(transferId)
-                                .setKind(TransferKind.TRANSFER_KIND_COPY)
-                                .setKey(partition.createKey())
-                                .setDigest(partition.digest)
+                        partition
+                                .createTransfer(transferId, TransferKind.TRANSFER_KIND_COPY)
                                 .setSource(source.peer));
     }
 

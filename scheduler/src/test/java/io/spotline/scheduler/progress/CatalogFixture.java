@@ -15,6 +15,7 @@ import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.stripe.ShardCatalog;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
@@ -49,15 +50,17 @@ final class CatalogFixture {
                         replicator,
                         new StoreBandwidthEstimator(),
                         outbox);
+        ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         catalog =
                 new PartitionCatalog(
                         lineage,
                         attempts,
                         locations,
                         replicator,
+                        shards,
                         new JobProgress(lineage, ledger, outbox),
                         outbox);
-        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
         worker = fleet.addWorker(Registration.getDefaultInstance(), 0);
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getGraphBuilder().addStagesBuilder();

@@ -37,9 +37,7 @@ final class InputFetcher {
         for (int inputIndex = 0; inputIndex < attempt.spec.getInputsCount(); inputIndex++) {
             if (needsHolders(attempt, inputIndex)) {
                 attempt.pendingFetchCount++;
-                if (!worker.prefetches.adoptPrefetch(attempt, inputIndex, onCompletion)) {
-                    startFetch(attempt, inputIndex, onCompletion);
-                }
+                startFetch(attempt, inputIndex, onCompletion);
             }
         }
         for (LocationUpdate extract : attempt.spec.getExtractsList()) {
@@ -77,6 +75,13 @@ final class InputFetcher {
     private void startFetch(TaskAttempt attempt, int inputIndex, Runnable onCompletion) {
         SimulatedStage inputStage = attempt.partition.stage.getInputStage(inputIndex);
         LocationTable table = worker.inputs.getTable(inputStage);
+        StripeTable stripes = table.stripes;
+        if (stripes != null && getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_SHUFFLE) {
+            attempt.stripedInputs.set(inputIndex);
+            new StripedFetch(cluster, worker, attempt, inputIndex, stripes, onCompletion)
+                    .runRound();
+            return;
+        }
         InputRange range = attempt.spec.getInputs(inputIndex);
         switch (getInputKind(attempt, inputIndex)) {
             case INPUT_KIND_SHUFFLE, INPUT_KIND_ADDRESSED ->
@@ -133,7 +138,8 @@ final class InputFetcher {
             return;
         }
         for (; attempt.inputIndex < attempt.spec.getInputsCount(); attempt.inputIndex++) {
-            if (!needsHolders(attempt, attempt.inputIndex)) {
+            if (!needsHolders(attempt, attempt.inputIndex)
+                    || attempt.stripedInputs.get(attempt.inputIndex)) {
                 continue;
             }
             SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.inputIndex);

@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
@@ -10,6 +11,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
@@ -69,10 +71,12 @@ final class InvariantChecker {
     }
 
     static void checkLocationUpdate(SimulatedStage stage, LocationUpdate update) {
-        if (update.getPartitionIndexesCount() == 0) {
+        if (update.getDigestsCount() > 0) {
             require(
                     update.getDigestsList().equals(getCompletion(stage).getDigestsList())
-                            && update.getPrimaryHoldersCount() == stage.partitions.length,
+                            && update.getTaskIndexesList()
+                                    .equals(getCompletion(stage).getTaskIndexesList())
+                            && update.getPrimaryHoldersCount() == stage.files.length,
                     "the full location table of %s differs from its committed digests",
                     stage);
         }
@@ -102,7 +106,7 @@ final class InvariantChecker {
                         "%s has no checkpoint to repair",
                         stage);
                 if (!stage.isCheckpointReleased) {
-                    checkObject(stage.partitions[repair.getPartitionIndex()], repair.getObjectId());
+                    checkObject(stage.files[repair.getPartitionIndex()], repair.getObjectId());
                 }
             }
             case CHECKPOINT_RELEASED -> {
@@ -179,7 +183,7 @@ final class InvariantChecker {
 
     private void checkTransfer(Transfer transfer) {
         SimulatedPartition partition = cluster.getPartition(transfer.getKey());
-        if (partition instanceof SimulatedPiece piece) {
+        if (partition instanceof SimulatedPiece piece && piece.pieceId != 0) {
             require(
                     transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
                             && transfer.getDigest() == piece.content.digest()
@@ -192,15 +196,14 @@ final class InvariantChecker {
         if (transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE) {
             require(
                     stage.hasSavedCheckpoint()
-                            && stage.checkpointObjectIds[partition.partitionIndex]
+                            && stage.checkpointObjectIds[partition.rowIndex]
                                     == transfer.getObjectId(),
                     "%s is restored from an object that is not in a saved, unreleased checkpoint",
                     partition);
         }
         require(
                 stage.completion == null
-                        || stage.completion.getDigests(partition.partitionIndex)
-                                == transfer.getDigest(),
+                        || stage.completion.getDigests(partition.rowIndex) == transfer.getDigest(),
                 "a transfer of %s has another digest than the committed one",
                 partition);
     }
@@ -228,18 +231,36 @@ final class InvariantChecker {
 
     private static void checkCompletion(SimulatedStage stage, StageCompleted completion) {
         require(
-                completion.getDigestsCount() == stage.partitions.length,
-                "stage_completed of %s has a wrong number of digests",
+                completion.getTaskIndexesCount() == 0 || stage.layout.getRunStep() > 0,
+                "stage_completed of %s has runs, which its layout does not allow",
                 stage);
-        for (SimulatedPartition partition : stage.partitions) {
+        int taskIndex = 0;
+        long position = 0;
+        for (int row = 0; row < completion.getDigestsCount(); row++) {
+            SimulatedPartition file = stage.findFile(completion, row);
+            PositionRange range =
+                    file instanceof SimulatedPiece run ? run.range : Positions.WHOLE_TASK;
             require(
-                    partition.hasSucceeded()
+                    file.partitionIndex == taskIndex
+                            && range.getFirst() == position
+                            && position % Positions.getStep(stage.layout) == 0
+                            && (completion.getFirstPositionsCount() == 0
+                                    || completion.getFirstPositions(row) == position),
+                    "%s does not continue the files before it in stage_completed",
+                    file);
+            require(
+                    file.hasSucceeded()
                             && (stage.isNondeterministic
-                                    || completion.getDigests(partition.partitionIndex)
-                                            == partition.computeDigest(0)),
+                                    || completion.getDigests(row) == file.computeDigest(0)),
                     "stage_completed has a digest that no attempt of %s produced",
-                    partition);
+                    file);
+            taskIndex += range.getEnd() == Positions.END ? 1 : 0;
+            position = range.getEnd() % Positions.END;
         }
+        require(
+                taskIndex == stage.partitions.length,
+                "stage_completed of %s does not cover all tasks",
+                stage);
     }
 
     private static void checkCommit(SimulatedJob job, CommitDecided commit) {
@@ -285,11 +306,11 @@ final class InvariantChecker {
 
     private static void checkObjects(SimulatedStage stage, List<Long> objectIds) {
         require(
-                objectIds.size() == stage.partitions.length,
+                objectIds.size() == stage.files.length,
                 "a record does not list one object per partition of %s",
                 stage);
-        for (SimulatedPartition partition : stage.partitions) {
-            checkObject(partition, objectIds.get(partition.partitionIndex));
+        for (SimulatedPartition partition : stage.files) {
+            checkObject(partition, objectIds.get(partition.rowIndex));
         }
     }
 
@@ -299,8 +320,7 @@ final class InvariantChecker {
                 content != null
                         && content.partition().equals(partition)
                         && content.digest()
-                                == getCompletion(partition.stage)
-                                        .getDigests(partition.partitionIndex),
+                                == getCompletion(partition.stage).getDigests(partition.rowIndex),
                 "a record lists an object for %s that is absent or has another digest",
                 partition);
     }

@@ -8,6 +8,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageInputReport;
@@ -71,9 +72,10 @@ public record JobProfile(String name, List<StageProfile> stages) {
                             SHUFFLE_SPREAD,
                             0,
                             DivisionProfile.createDefault(
-                                    isSource
-                                            ? DivisionKind.DIVISION_KIND_BY_ORDINAL
-                                            : DivisionKind.DIVISION_KIND_BY_KEY)));
+                                            isSource
+                                                    ? DivisionKind.DIVISION_KIND_BY_ORDINAL
+                                                    : DivisionKind.DIVISION_KIND_BY_KEY)
+                                    .withRuns(RunBoundaries.RUN_BOUNDARIES_ANY)));
         }
         return new JobProfile("full-size", stages);
     }
@@ -225,7 +227,16 @@ public record JobProfile(String name, List<StageProfile> stages) {
                         0,
                         readsShuffle ? SHUFFLE_SPREAD : MAX_DERIVED_SPREAD),
                 slowestTaskFactor,
-                DivisionProfile.createDefault(findDivisionKind(stage, stageIndex, readsShuffle)));
+                DivisionProfile.createDefault(findDivisionKind(stage, stageIndex, readsShuffle))
+                        .withRuns(findRunBoundaries(stage)));
+    }
+
+    /** A report of an earlier release does not say which stages end in a combiner. */
+    private static RunBoundaries findRunBoundaries(StageReport stage) {
+        return stage.getRunBoundaries().isEmpty()
+                ? RunBoundaries.RUN_BOUNDARIES_ANY
+                : RunBoundaries.valueOf(
+                        "RUN_BOUNDARIES_" + stage.getRunBoundaries().toUpperCase(Locale.ROOT));
     }
 
     private static DivisionKind findDivisionKind(

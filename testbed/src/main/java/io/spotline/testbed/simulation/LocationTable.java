@@ -29,6 +29,9 @@ final class LocationTable {
 
     final ShuffleHolders shuffleHolders;
 
+    /** Null unless the stage is striped. */
+    @Nullable StripeTable stripes;
+
     private final SimulatedCluster cluster;
     private final SimulatedStage stage;
 
@@ -55,9 +58,9 @@ final class LocationTable {
         this.cluster = cluster;
         this.stage = stage;
         this.reader = reader;
-        shuffleHolders = new ShuffleHolders(cluster.clock, stage.partitions.length);
-        primaryHolders = new @Nullable SimulatedWorker[stage.partitions.length];
-        alternateHolders = new @Nullable SimulatedWorker[stage.partitions.length];
+        shuffleHolders = new ShuffleHolders(cluster.clock, stage.files.length);
+        primaryHolders = new @Nullable SimulatedWorker[stage.files.length];
+        alternateHolders = new @Nullable SimulatedWorker[stage.files.length];
     }
 
     @Nullable SimulatedWorker getPrimaryHolder(int partitionIndex) {
@@ -85,7 +88,13 @@ final class LocationTable {
                 update.getPeersList().stream()
                         .map(peer -> cluster.getWorker(peer.getWorkerId()))
                         .toList();
-        boolean isFullTable = update.getPartitionIndexesCount() == 0;
+        boolean isFullTable = update.getDigestsCount() > 0;
+        if (stripes == null && update.getColumnCount() > 0) {
+            stripes = new StripeTable(stage);
+        }
+        if (stripes != null) {
+            stripes.applyUpdate(update, peers, isFullTable);
+        }
         for (int row = 0; row < update.getPrimaryHoldersCount(); row++) {
             int partitionIndex = isFullTable ? row : update.getPartitionIndexes(row);
             int primary = update.getPrimaryHolders(row);
@@ -105,7 +114,7 @@ final class LocationTable {
     }
 
     void refreshAllPartitions() {
-        IntStream.range(0, stage.partitions.length).forEach(this::refreshPartition);
+        IntStream.range(0, stage.files.length).forEach(this::refreshPartition);
     }
 
     void refreshHolder(int partitionIndex, SimulatedWorker holder) {
@@ -141,7 +150,9 @@ final class LocationTable {
         if (isWholeStage(range)) {
             return unavailableSinceMicros.values().iterator().next() <= fetchEndMicros;
         }
-        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
+        for (int index = stage.findFirstRow(range.getFirstPartition());
+                index < stage.findFirstRow(range.getEndPartition());
+                index++) {
             if (unavailableSinceMicros.getOrDefault(index, Long.MAX_VALUE) <= fetchEndMicros) {
                 return true;
             }
@@ -157,17 +168,35 @@ final class LocationTable {
     /** Visits the holders in {@code range} that a reader tries in vain, in the order of trying. */
     void visitFailingHolders(
             InputRange range, BiConsumer<SimulatedWorker, SimulatedPartition> visitor) {
-        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
+        for (int index = stage.findFirstRow(range.getFirstPartition());
+                index < stage.findFirstRow(range.getEndPartition());
+                index++) {
             for (SimulatedWorker holder :
                     Arrays.asList(primaryHolders[index], alternateHolders[index])) {
                 if (canServe(holder, index)) {
                     break;
                 }
                 if (holder != null) {
-                    visitor.accept(holder, stage.partitions[index]);
+                    visitor.accept(holder, stage.files[index]);
                 }
             }
         }
+    }
+
+    /**
+     * Returns a holder that serves {@code file} to {@code worker}. The others report their failure.
+     */
+    @Nullable SimulatedWorker findServingHolder(SimulatedWorker worker, SimulatedPartition file) {
+        for (SimulatedWorker holder :
+                Arrays.asList(primaryHolders[file.rowIndex], alternateHolders[file.rowIndex])) {
+            if (canServe(holder, file.rowIndex)) {
+                return holder;
+            }
+            if (holder != null && !worker.inputs.isAvoided(holder)) {
+                worker.inputs.requestReplica(holder, file);
+            }
+        }
+        return null;
     }
 
     /** Describes the unavailable partitions, for the diagnosis of a job that does not finish. */
@@ -178,7 +207,7 @@ final class LocationTable {
                         index ->
                                 "%s advertised on %s and %s"
                                         .formatted(
-                                                stage.partitions[index],
+                                                stage.files[index],
                                                 primaryHolders[index],
                                                 alternateHolders[index]))
                 .toList()
@@ -196,7 +225,7 @@ final class LocationTable {
         if (reader != null && (!reader.canReach(holder) || reader.inputs.isAvoided(holder))) {
             return false;
         }
-        WorkerDisk.Replica replica = holder.disk.findReplica(stage.partitions[partitionIndex]);
+        WorkerDisk.Replica replica = holder.disk.findReplica(stage.files[partitionIndex]);
         return replica != null
                 && !replica.isCorrupt
                 && stage.completion != null

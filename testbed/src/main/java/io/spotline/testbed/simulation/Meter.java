@@ -94,7 +94,7 @@ final class Meter {
     }
 
     void recordSavedCheckpoint(SimulatedStage stage) {
-        for (SimulatedPartition partition : stage.partitions) {
+        for (SimulatedPartition partition : stage.files) {
             savedBytes += (double) partition.storedBytes;
         }
     }

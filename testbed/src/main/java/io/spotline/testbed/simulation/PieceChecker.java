@@ -8,6 +8,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
@@ -40,12 +41,10 @@ final class PieceChecker {
         this.cluster = cluster;
     }
 
-    /**
-     * Checks that {@code pieces} are output of {@code task} from {@code firstPosition} to its end.
-     */
+    /** Checks that {@code pieces} are the output of {@code task} in {@code range}. */
     static void checkTiling(
-            SimulatedPartition task, long firstPosition, List<SimulatedPiece> pieces) {
-        long position = firstPosition;
+            SimulatedPartition task, PositionRange range, List<SimulatedPiece> pieces) {
+        long position = range.getFirst();
         for (SimulatedPiece piece : pieces) {
             require(
                     piece.task == task && !piece.isExtract && piece.range.getFirst() == position,
@@ -53,7 +52,7 @@ final class PieceChecker {
                     piece);
             position = piece.range.getEnd();
         }
-        require(position == Positions.END, "the pieces of %s end before its last position", task);
+        require(position == range.getEnd(), "the pieces of %s end before its last position", task);
     }
 
     void recordElection() {
@@ -109,10 +108,11 @@ final class PieceChecker {
     }
 
     private void addCopy(PartitionInfo info, long workerId) {
-        if (cluster.getPartition(info.getKey()) instanceof SimulatedPiece piece) {
+        if (cluster.getPartition(info.getKey()) instanceof SimulatedPiece piece
+                && piece.pieceId != 0) {
             piece.reportedHolderIds.add(workerId);
             copiesByTask
-                    .computeIfAbsent(piece.task, _ -> new LinkedHashSet<>())
+                    .computeIfAbsent(piece.getOutput(), _ -> new LinkedHashSet<>())
                     .add(new Copy(piece, workerId));
         }
     }
@@ -120,9 +120,9 @@ final class PieceChecker {
     private void removeCopy(PartitionKey key, long workerId) {
         if (key.getPieceId() != 0) {
             SimulatedPiece piece = cluster.getPiece(key.getPieceId());
-            Set<Copy> copies = copiesByTask.get(piece.task);
+            Set<Copy> copies = copiesByTask.get(piece.getOutput());
             if (copies != null && copies.remove(new Copy(piece, workerId)) && copies.isEmpty()) {
-                copiesByTask.remove(piece.task);
+                copiesByTask.remove(piece.getOutput());
             }
         }
     }
@@ -139,7 +139,13 @@ final class PieceChecker {
         for (AttemptPieces order : message.getAttemptPiecesList()) {
             List<SimulatedPiece> pieces = checkHolders(order.getPieces());
             SimulatedPartition task = pieces.getFirst().task;
-            checkTiling(task, order.getFirstPosition(), pieces);
+            long runId = pieces.getFirst().runId;
+            checkTiling(
+                    task,
+                    Positions.createRange(
+                            order.getFirstPosition(),
+                            runId == 0 ? Positions.END : task.getRun(runId).range.getEnd()),
+                    pieces);
             require(
                     order.getComputeMicros()
                             == pieces.stream()
@@ -155,7 +161,7 @@ final class PieceChecker {
             SimulatedPiece extract = checkHolders(table).getFirst();
             require(
                     extract.isExtract
-                            && extract.task == cluster.getPartition(spec.getKey())
+                            && extract.getOutput() == cluster.getPartition(spec.getKey())
                             && spec.getExtractsCount() == extract.stage.countShuffleInputs()
                             && extract.range.getFirst() <= spec.getRange().getFirst()
                             && extract.range.getEnd() >= spec.getRange().getEnd(),

@@ -136,14 +136,20 @@ final class SimulatedCluster {
     }
 
     SimulatedPiece createPiece(
-            SimulatedPartition task,
+            TaskAttempt attempt,
             PositionRange range,
             boolean isExtract,
             double sizeFraction,
             long computeMicros) {
         pieces.add(
                 new SimulatedPiece(
-                        task, -1L - pieces.size(), range, isExtract, sizeFraction, computeMicros));
+                        attempt.partition,
+                        attempt.spec.getKey().getRunId(),
+                        -1L - pieces.size(),
+                        range,
+                        isExtract,
+                        sizeFraction,
+                        computeMicros));
         return pieces.getLast();
     }
 
@@ -155,6 +161,10 @@ final class SimulatedCluster {
         if (key.getPieceId() != 0) {
             return getPiece(key.getPieceId());
         }
+        return key.getRunId() == 0 ? getTask(key) : getTask(key).getRun(key.getRunId());
+    }
+
+    SimulatedPartition getTask(PartitionKey key) {
         return getJob(key.getJobId())
                 .stages
                 .get(key.getStageIndex())

@@ -12,6 +12,7 @@ final class SimulatedGate implements AdjustableRange {
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
     private final TaskAttempt attempt;
+    private final long step;
     private long firstUnstoredPosition;
     private long endPosition;
     private int minItemIndex;
@@ -30,8 +31,8 @@ final class SimulatedGate implements AdjustableRange {
         this.worker = worker;
         this.attempt = attempt;
         this.items = items;
-        PositionRange range =
-                attempt.spec.hasRange() ? attempt.spec.getRange() : Positions.WHOLE_TASK;
+        PositionRange range = Positions.getLeasedRange(attempt.spec);
+        step = Positions.getStep(attempt.spec.getLayout());
         firstUnstoredPosition = range.getFirst();
         endPosition = range.getEnd();
         minItemIndex = items.countItemsBefore(firstUnstoredPosition);
@@ -82,7 +83,10 @@ final class SimulatedGate implements AdjustableRange {
             return;
         }
         isBoundaryRequested = true;
-        int itemIndex = findCurrentItem() + 1;
+        long position =
+                Positions.roundUpEnd(
+                        items.computePosition(findCurrentItem()) + 1, step, Positions.END);
+        int itemIndex = items.countItemsBefore(position);
         worker.machine.scheduleAtTaskClock(
                 Objects.requireNonNull(attempt.computation)
                         .computeClockSeconds(items.computeProgress(itemIndex)),
@@ -91,7 +95,7 @@ final class SimulatedGate implements AdjustableRange {
                     if (!isClosed && !attempt.isHanging && itemIndex < endItemIndex) {
                         long firstPosition = firstUnstoredPosition;
                         minItemIndex = itemIndex;
-                        firstUnstoredPosition = items.computePosition(itemIndex);
+                        firstUnstoredPosition = items.computePosition(itemIndex) & -step;
                         worker.tasks.storePiece(
                                 attempt,
                                 Positions.createRange(firstPosition, firstUnstoredPosition));
@@ -103,8 +107,9 @@ final class SimulatedGate implements AdjustableRange {
     public PositionRange lowerEnd(long requestedEnd) {
         long previousEnd = endPosition;
         if (!isClosed) {
-            long minEnd = items.computePosition(findCurrentItem()) + 1;
-            endPosition = Math.min(previousEnd, Math.max(requestedEnd, minEnd));
+            long minEnd =
+                    Math.max(firstUnstoredPosition, items.computePosition(findCurrentItem())) + 1;
+            endPosition = Positions.roundUpEnd(Math.max(requestedEnd, minEnd), step, previousEnd);
             endItemIndex = items.countItemsBefore(endPosition);
             if (!attempt.isHanging) {
                 worker.tasks.endComputationAt(attempt, computeEndProgress());

@@ -57,8 +57,8 @@ final class SimulatedJob {
     void applyRecord(MetadataRecord record, Meter meter) {
         switch (record.getRecordCase()) {
             case STAGE_COMPLETED ->
-                    stages.get(record.getStageCompleted().getStageIndex()).completion =
-                            record.getStageCompleted();
+                    stages.get(record.getStageCompleted().getStageIndex())
+                            .applyCompletion(record.getStageCompleted());
             case CHECKPOINT_SAVED -> {
                 CheckpointSaved saved = record.getCheckpointSaved();
                 SimulatedStage stage = stages.get(saved.getStageIndex());

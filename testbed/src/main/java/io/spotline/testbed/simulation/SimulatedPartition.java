@@ -3,6 +3,10 @@ package io.spotline.testbed.simulation;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,13 @@ sealed class SimulatedPartition permits SimulatedPiece {
     /** The head of the list of this partition's files on live workers. */
     WorkerDisk.@Nullable Replica firstReplica;
 
+    /**
+     * The index of this file in {@link SimulatedStage#files}, or -1, and that of its task's first.
+     */
+    int rowIndex = -1;
+
+    int firstRowIndex;
+    private Map<Long, SimulatedPiece> runsById = Map.of();
     long firstSuccessMicros = Long.MAX_VALUE;
     boolean wasDeletedByLeader;
 
@@ -56,6 +67,29 @@ sealed class SimulatedPartition permits SimulatedPiece {
         return Math.min(taskSeconds, inputBytes * DivisionProfile.SCAN_CPU_SECONDS_PER_BYTE);
     }
 
+    /** Returns the run with {@code runId}, which an attempt must have written. */
+    SimulatedPiece getRun(long runId) {
+        SimulatedPiece run = runsById.get(runId);
+        InvariantChecker.require(run != null, "no attempt of %s has written the named run", this);
+        return Objects.requireNonNull(run);
+    }
+
+    /** Returns the run of {@code range} as attempt {@code attemptId} writes it. */
+    SimulatedPiece createRun(
+            PositionRange range, double sizeFraction, long attemptId, long computeMicros) {
+        runsById = runsById.isEmpty() ? new HashMap<>() : runsById;
+        return runsById.computeIfAbsent(
+                computeRunDigest(range, attemptId),
+                runId ->
+                        new SimulatedPiece(
+                                this, runId, 0, range, false, sizeFraction, computeMicros));
+    }
+
+    long computeRunDigest(PositionRange range, long attemptId) {
+        long digest = new SplittableRandom(computeDigest(attemptId) ^ range.getFirst()).nextLong();
+        return new SplittableRandom(digest ^ range.getEnd()).nextLong();
+    }
+
     boolean hasSucceeded() {
         return firstSuccessMicros != Long.MAX_VALUE;
     }
@@ -85,8 +119,8 @@ sealed class SimulatedPartition permits SimulatedPiece {
 
     /** Call after a change to whether {@code holder} can serve this partition. */
     void refreshAvailability(SimulatedWorker holder) {
-        for (int index = 0; index < stage.tables.size(); index++) {
-            stage.tables.get(index).refreshHolder(partitionIndex, holder);
+        for (int index = 0; rowIndex >= 0 && index < stage.tables.size(); index++) {
+            stage.tables.get(index).refreshHolder(rowIndex, holder);
         }
     }
 

@@ -6,10 +6,17 @@ import io.spotline.protocol.message.PositionRange;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A file of a divided task: the output of a range, or an extract of that range's input. */
+/**
+ * A file of a divided task: a run, the output of a range for a head, or an extract of that range's
+ * input.
+ */
 final class SimulatedPiece extends SimulatedPartition {
     final SimulatedPartition task;
+    final long runId;
+
+    /** 0 for a run. */
     final long pieceId;
+
     final PositionRange range;
     final boolean isExtract;
     final PartitionContent content;
@@ -19,6 +26,7 @@ final class SimulatedPiece extends SimulatedPartition {
 
     SimulatedPiece(
             SimulatedPartition task,
+            long runId,
             long pieceId,
             PositionRange range,
             boolean isExtract,
@@ -41,9 +49,19 @@ final class SimulatedPiece extends SimulatedPartition {
                                         : (double) task.rawBytes)));
         this.task = task;
         this.pieceId = pieceId;
+        this.runId = runId;
         this.range = range;
         this.isExtract = isExtract;
-        content = new PartitionContent(this, task.computeDigest(0) + pieceId, computeMicros);
+        content =
+                new PartitionContent(
+                        this,
+                        pieceId == 0 ? runId : task.computeDigest(0) + pieceId,
+                        computeMicros);
+    }
+
+    /** Returns the partition or the run for which this piece was written. */
+    SimulatedPartition getOutput() {
+        return runId == 0 ? task : task.getRun(runId);
     }
 
     @Override
@@ -53,7 +71,7 @@ final class SimulatedPiece extends SimulatedPartition {
 
     @Override
     PartitionKey createKey() {
-        return super.createKey().toBuilder().setPieceId(pieceId).build();
+        return super.createKey().toBuilder().setRunId(runId).setPieceId(pieceId).build();
     }
 
     @Override
@@ -61,17 +79,18 @@ final class SimulatedPiece extends SimulatedPartition {
         return isExtract ? super.createInfo() : super.createInfo().setPieceRange(range);
     }
 
-    /** No location table lists a piece. */
     @Override
-    void refreshAvailability(SimulatedWorker holder) {}
+    long computeDigest(long attemptId) {
+        return task.computeRunDigest(range, attemptId);
+    }
 
     @Override
     public String toString() {
         return "%s %s %d [%d, %d)"
                 .formatted(
                         task,
-                        isExtract ? "extract" : "piece",
-                        pieceId,
+                        isExtract ? "extract" : pieceId == 0 ? "run" : "piece",
+                        pieceId == 0 ? runId : pieceId,
                         range.getFirst(),
                         range.getEnd());
     }

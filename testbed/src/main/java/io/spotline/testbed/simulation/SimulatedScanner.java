@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedScanner implements AttemptDivider.Host {
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
+    private final TaskAttempt attempt;
     private final SimulatedPartition task;
     private final TaskItems items;
     private final double inputBytes;
@@ -25,6 +26,7 @@ final class SimulatedScanner implements AttemptDivider.Host {
             SimulatedGate gate) {
         this.cluster = cluster;
         this.worker = worker;
+        this.attempt = attempt;
         task = attempt.partition;
         items = gate.items;
         inputBytes = task.inputBytes * items.computeSizeFraction(gate.getOpenRange());
@@ -78,7 +80,7 @@ final class SimulatedScanner implements AttemptDivider.Host {
             for (int count = task.stage.countShuffleInputs(); count > 0; count--) {
                 SimulatedPiece extract =
                         cluster.createPiece(
-                                task,
+                                attempt,
                                 range.getRange(),
                                 true,
                                 items.computeSizeFraction(range.getRange()),

@@ -10,8 +10,8 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,8 +41,16 @@ final class SimulatedStage {
     /** Checkpoint objects, or the part files of a sink, by object id. */
     final Map<Long, PartitionContent> objects = new LinkedHashMap<>();
 
-    /** The holders of each set of partitions that prefetches have requested together. */
-    final Map<BitSet, ShuffleHolders> prefetchRounds = new LinkedHashMap<>();
+    /** The partitions and runs in the committed {@code stage_completed} record, in its order. */
+    SimulatedPartition[] files;
+
+    /** Numbers each file and digest that has been striped or listed in a table. */
+    private final Map<FileVersion, Integer> fileIds = new HashMap<>();
+
+    private record FileVersion(SimulatedPartition file, long digest) {}
+
+    /** The versions by their number. */
+    final List<PartitionContent> contentsByFileId = new ArrayList<>();
 
     final Set<Long> corruptObjectIds = new HashSet<>();
 
@@ -73,6 +81,7 @@ final class SimulatedStage {
                         .toList();
         layout = StageLayouts.chooseLayout(plan, inputs);
         partitions = new SimulatedPartition[layout.getTaskCount()];
+        files = partitions;
         double[] inputBytes =
                 IntStream.range(0, partitions.length)
                         .mapToDouble(
@@ -103,6 +112,45 @@ final class SimulatedStage {
                             (long) (profile.storedBytes() * sizeFractions[index]),
                             (long) (profile.rawBytes() * sizeFractions[index]));
         }
+    }
+
+    void applyCompletion(StageCompleted record) {
+        completion = record;
+        files = new SimulatedPartition[record.getDigestsCount()];
+        Arrays.setAll(files, row -> findFile(record, row));
+        for (int row = files.length - 1; row >= 0; row--) {
+            files[row].rowIndex = row;
+            partitions[files[row].partitionIndex].firstRowIndex = row;
+        }
+    }
+
+    /** Returns the file in {@code row} of {@code record}. A task with several rows has runs. */
+    SimulatedPartition findFile(StageCompleted record, int row) {
+        if (record.getTaskIndexesCount() == 0) {
+            return partitions[row];
+        }
+        SimulatedPartition task = partitions[record.getTaskIndexes(row)];
+        boolean hasRuns =
+                record.getFirstPositions(row) > 0
+                        || (row + 1 < record.getDigestsCount()
+                                && record.getFirstPositions(row + 1) > 0);
+        return hasRuns ? task.getRun(record.getDigests(row)) : task;
+    }
+
+    /**
+     * Returns the index in {@link #files} of the first file of {@code taskIndex}, or their count.
+     */
+    int findFirstRow(int taskIndex) {
+        return taskIndex == partitions.length ? files.length : partitions[taskIndex].firstRowIndex;
+    }
+
+    int getFileId(PartitionContent content) {
+        return fileIds.computeIfAbsent(
+                new FileVersion(content.partition(), content.digest()),
+                _ -> {
+                    contentsByFileId.add(content);
+                    return contentsByFileId.size() - 1;
+                });
     }
 
     /** Returns the expected fraction of this stage's bytes that is in {@code range}. */

@@ -31,7 +31,8 @@ final class SimulatedWorker {
     final SimulatedHealth health;
     final WorkerDisk disk;
     final WorkerInputs inputs;
-    final WorkerPrefetches prefetches;
+    final WorkerShards shards;
+    final ShardSender shardSender;
     final TaskRunner tasks;
     final TransferRunner transfers;
 
@@ -61,7 +62,8 @@ final class SimulatedWorker {
         health = new SimulatedHealth(cluster, this);
         disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
-        prefetches = new WorkerPrefetches(cluster, this);
+        shards = new WorkerShards(this);
+        shardSender = new ShardSender(cluster, this);
         tasks = new TaskRunner(cluster, this, warmupSeconds);
         transfers = new TransferRunner(cluster, this);
     }
@@ -91,7 +93,7 @@ final class SimulatedWorker {
     }
 
     boolean isIdleAndEmpty() {
-        return startedJobs.isEmpty() && disk.getReplicas().isEmpty();
+        return startedJobs.isEmpty() && disk.getUsedBytes() == 0 && disk.getReplicas().isEmpty();
     }
 
     /** Returns the time since the worker's start, without its pauses. */
@@ -219,7 +221,7 @@ final class SimulatedWorker {
         Connection newConnection = new Connection(this, cluster.clock, delaySeconds);
         connection = newConnection;
         unsentEvents.clear();
-        prefetches.dropPrefetches(_ -> true);
+
         Registration registration = createRegistration();
         newConnection.transmit(
                 () -> cluster.leader.receiveRegistration(newConnection, registration));
@@ -277,19 +279,19 @@ final class SimulatedWorker {
         for (PartitionKey key : message.getDeletedPartitionsList()) {
             disk.removeReplica(cluster.getPartition(key));
         }
+        for (StageKey key : message.getDeletedShardsList()) {
+            shards.deleteStages(cluster.getStage(key)::equals);
+        }
         for (TaskSpec spec : message.getTasksList()) {
-            tasks.startAttempt(spec, getPartitionOfStartedJob(spec.getKey()));
+            tasks.startAttempt(
+                    spec, getPartitionOfStartedJob(spec.getKey().toBuilder().clearRunId().build()));
         }
         for (Transfer transfer : message.getTransfersList()) {
             transfers.startTransfer(transfer, getPartitionOfStartedJob(transfer.getKey()));
         }
         message.getSplitsList().forEach(tasks::splitRange);
         message.getAttemptPiecesList().forEach(tasks::fetchPieces);
-        message.getPartialLocationsList().forEach(prefetches::applyUpdate);
-        message.getPrefetchesList().forEach(prefetches::startPrefetch);
-        for (StageKey key : message.getDroppedPrefetchesList()) {
-            prefetches.dropPrefetches(cluster.getStage(key)::equals);
-        }
+        message.getShardOrdersList().forEach(shardSender::sendOrderedShards);
         for (StageKey key : message.getReleasedInputsList()) {
             inputs.releaseStages(cluster.getStage(key)::equals);
             tasks.checkLocationTables();
@@ -319,7 +321,7 @@ final class SimulatedWorker {
     private void endJobs(Predicate<SimulatedJob> jobFilter) {
         tasks.discardAttempts(jobFilter);
         transfers.discardTransfers(jobFilter);
-        prefetches.dropPrefetches(stage -> jobFilter.test(stage.job));
+        shards.deleteStages(stage -> jobFilter.test(stage.job));
         inputs.releaseStages(stage -> jobFilter.test(stage.job));
         disk.removeReplicas(jobFilter);
         startedJobs.removeIf(jobFilter);
@@ -363,6 +365,7 @@ final class SimulatedWorker {
             registration.addTasks(attempt.describeTask(cluster.clock.getNowMicros()));
         }
         startedJobs.forEach(job -> registration.addJobIds(job.jobId));
+        shards.addInventories(registration);
         if (isDraining) {
             registration.setNotice(createNotice());
         }

@@ -93,6 +93,9 @@ public record StageProfile(
                         .addAllInputs(inputs)
                         .setOutputKind(outputKind)
                         .setDivision(division.kind());
+        if (division.isDivisible() && outputKind == OutputKind.OUTPUT_KIND_SHUFFLED) {
+            stage.setRunBoundaries(division.runBoundaries());
+        }
         if (isSink()) {
             stage.setOutputName(name).setFileSuffix(".tsv");
         }

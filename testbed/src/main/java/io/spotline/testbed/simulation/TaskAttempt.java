@@ -6,7 +6,10 @@ import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ final class TaskAttempt {
 
     /** Inputs before this index are complete. */
     int inputIndex;
+
+    /** The inputs whose fetch waits for lost files by itself. */
+    final BitSet stripedInputs = new BitSet();
 
     int pendingFetchCount;
     long fetchEndMicros;
@@ -74,6 +80,9 @@ final class TaskAttempt {
     /** The message that the last of {@link #pieceFetches} follows, if any. */
     @Nullable AttemptPieces pieces;
 
+    /** Results that wait for their shards, or for an earlier result, before they are reported. */
+    final Deque<ShardSender.Report> pendingReports = new ArrayDeque<>();
+
     TaskAttempt(TaskSpec spec, SimulatedPartition partition, long sequenceNumber) {
         this.spec = Positions.restrictInputs(spec, partition.stage.plan);
         this.partition = partition;
@@ -81,11 +90,11 @@ final class TaskAttempt {
     }
 
     boolean isHead() {
-        return spec.getRange().getFirst() == 0;
+        return Positions.isHead(spec);
     }
 
     PositionRange getOpenRange() {
-        return gate == null ? Positions.WHOLE_TASK : gate.getOpenRange();
+        return gate == null ? Positions.getLeasedRange(spec) : gate.getOpenRange();
     }
 
     RunningTask describeTask(long nowMicros) {
@@ -94,6 +103,7 @@ final class TaskAttempt {
                         .setAttemptId(spec.getAttemptId())
                         .setKey(spec.getKey())
                         .setInputsFetched(!needsInputs())
+                        .setPublishesRuns(spec.getPublishesRuns())
                         .setSlotMicros(
                                 phase == Phase.COMPUTING
                                         ? nowMicros - slotStartMicros

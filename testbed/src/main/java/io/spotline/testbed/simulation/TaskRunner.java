@@ -106,15 +106,20 @@ final class TaskRunner {
     /** Stores a piece other than the attempt's last. */
     void storePiece(TaskAttempt attempt, PositionRange range) {
         long nowMicros = cluster.clock.getNowMicros();
-        PartitionInfo piece = writePiece(attempt, range, nowMicros - attempt.slotStartMicros);
+        PartitionContent piece = writePiece(attempt, range, nowMicros - attempt.slotStartMicros);
         if (piece != null) {
+            long slotStartMicros = attempt.slotStartMicros;
             attempt.slotStartMicros = nowMicros;
-            worker.reportEvent(
+            worker.shardSender.reportResult(
+                    attempt,
+                    piece,
                     WorkerEvent.newBuilder()
                             .setPieceStored(
                                     PieceStored.newBuilder()
                                             .setAttemptId(attempt.spec.getAttemptId())
-                                            .setPiece(piece)));
+                                            .setPiece(
+                                                    createInfo(
+                                                            piece, nowMicros - slotStartMicros))));
         }
     }
 
@@ -214,7 +219,7 @@ final class TaskRunner {
         double timeFactor =
                 slowdownFactor * worker.health.getSlowdownFactor() / worker.machine.speed;
         double encodingSeconds =
-                attempt.isHead()
+                attempt.isHead() || task.stage.layout.getRunStep() > 0
                         ? 0
                         : (double) task.storedBytes * DivisionProfile.CODEC_CPU_SECONDS_PER_BYTE;
         double taskSeconds = (task.taskSeconds + encodingSeconds) * timeFactor;
@@ -335,15 +340,15 @@ final class TaskRunner {
     }
 
     private void finishRange(TaskAttempt attempt) {
-        if (!attempt.isHead()) {
-            PartitionInfo piece =
+        if (attempt.getOpenRange().equals(Positions.getOutputRange(attempt.spec))) {
+            finishOutput(attempt);
+        } else if (!attempt.isHead()) {
+            PartitionContent piece =
                     writePiece(attempt, attempt.getOpenRange(), attempt.computeMicros);
             if (piece != null) {
                 endAttempt(attempt);
-                reportSuccess(attempt, piece);
+                reportSuccess(attempt, piece, createInfo(piece, attempt.computeMicros));
             }
-        } else if (attempt.getOpenRange().getEnd() == Positions.END) {
-            finishOutput(attempt);
         } else {
             worker.reportEvent(
                     WorkerEvent.newBuilder()
@@ -352,8 +357,13 @@ final class TaskRunner {
         }
     }
 
+    /** Two attempts can write the same run, in different times. */
+    private static PartitionInfo createInfo(PartitionContent piece, long computeMicros) {
+        return piece.createInfo(0).toBuilder().setComputeMicros(computeMicros).build();
+    }
+
     /** Returns null if the attempt has failed instead. */
-    private @Nullable PartitionInfo writePiece(
+    private @Nullable PartitionContent writePiece(
             TaskAttempt attempt, PositionRange range, long computeMicros) {
         if (attempt.partition.stage.isIndivisible) {
             failAttempt(attempt, FailureKind.FAILURE_KIND_INDIVISIBLE, "a record has no encoding");
@@ -361,12 +371,18 @@ final class TaskRunner {
         }
         double sizeFraction = Objects.requireNonNull(attempt.gate).items.computeSizeFraction(range);
         SimulatedPiece piece =
-                cluster.createPiece(attempt.partition, range, false, sizeFraction, computeMicros);
+                attempt.spec.getPublishesRuns()
+                        ? attempt.partition.createRun(
+                                range, sizeFraction, attempt.spec.getAttemptId(), computeMicros)
+                        : cluster.createPiece(attempt, range, false, sizeFraction, computeMicros);
         if (!worker.disk.addReplica(piece.content, 0)) {
             failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
             return null;
         }
-        return piece.content.createInfo(0);
+        if (attempt.spec.getPublishesRuns() && !piece.hasSucceeded()) {
+            piece.firstSuccessMicros = cluster.clock.getNowMicros();
+        }
+        return piece.content;
     }
 
     private void readPiecesIfFetched(TaskAttempt head) {
@@ -378,7 +394,10 @@ final class TaskRunner {
             return;
         }
         List<SimulatedPiece> pieces = head.pieceFetches.getLast().pieces;
-        PieceChecker.checkTiling(head.partition, endPosition, pieces);
+        PieceChecker.checkTiling(
+                head.partition,
+                Positions.createRange(endPosition, Positions.getOutputRange(head.spec).getEnd()),
+                pieces);
         head.phase = Phase.READING_PIECES;
         long byteCount = pieces.stream().mapToLong(piece -> piece.storedBytes).sum();
         double readSeconds =
@@ -411,7 +430,7 @@ final class TaskRunner {
 
     private void storeOutput(TaskAttempt attempt, long objectId) {
         endAttempt(attempt);
-        SimulatedPartition partition = attempt.partition;
+        SimulatedPartition partition = cluster.getPartition(attempt.spec.getKey());
         long attemptId = attempt.spec.getAttemptId();
         PartitionContent content =
                 new PartitionContent(
@@ -432,11 +451,17 @@ final class TaskRunner {
         } else {
             partition.firstSuccessMicros = cluster.clock.getNowMicros();
         }
-        reportSuccess(attempt, content.createInfo(objectId));
+        reportSuccess(attempt, content, content.createInfo(objectId));
     }
 
-    private void reportSuccess(TaskAttempt attempt, PartitionInfo info) {
-        worker.reportEvent(
+    private void reportSuccess(TaskAttempt attempt, PartitionContent content, PartitionInfo info) {
+        if (attempt.spec.hasRelays()) {
+            worker.reportEvent(
+                    WorkerEvent.newBuilder().setPublishingAttemptId(attempt.spec.getAttemptId()));
+        }
+        worker.shardSender.reportResult(
+                attempt,
+                content,
                 WorkerEvent.newBuilder()
                         .setTaskSucceeded(
                                 TaskSucceeded.newBuilder()
@@ -447,6 +472,7 @@ final class TaskRunner {
 
     private void failAttempt(TaskAttempt attempt, FailureKind kind, String message) {
         endAttempt(attempt);
+        worker.shardSender.flushReports(attempt);
         worker.reportEvent(
                 WorkerEvent.newBuilder()
                         .setTaskFailed(

@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
@@ -50,7 +51,8 @@ final class TransferRunner {
             case TRANSFER_KIND_COPY -> startCopy(transfer);
             case TRANSFER_KIND_UPLOAD -> startUpload(transfer);
             case TRANSFER_KIND_RESTORE -> startRestore(transfer);
-            case TRANSFER_KIND_DECODE, UNRECOGNIZED ->
+            case TRANSFER_KIND_DECODE -> startDecoding(transfer);
+            case UNRECOGNIZED ->
                     throw new InvariantViolationException(
                             "unknown kind in transfer %s".formatted(order));
         }
@@ -111,6 +113,54 @@ final class TransferRunner {
         worker.scheduleAfter(
                 REJECTION_SECONDS,
                 () -> reportFailure(transfer, TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID));
+    }
+
+    private void startDecoding(ActiveTransfer transfer) {
+        Relays relays = transfer.order.getRelays();
+        SimulatedStage stage = transfer.partition.stage;
+        int fileId =
+                stage.getFileId(
+                        new PartitionContent(transfer.partition, transfer.order.getDigest(), 0));
+        double byteCount = (double) transfer.partition.storedBytes;
+        double maxSeconds = 0;
+        int shardCount = 0;
+        int parityCount = 0;
+        int unreachableCount = 0;
+        for (int index = 0;
+                index < relays.getPeersCount() && shardCount < relays.getColumnCount();
+                index++) {
+            SimulatedWorker relay = cluster.getWorker(relays.getPeers(index).getWorkerId());
+            if (!worker.canReach(relay)) {
+                unreachableCount++;
+                maxSeconds = Math.max(maxSeconds, InputFetcher.FETCH_RETRY_SECONDS);
+            } else if (relay.shards.getFileIds(stage, relays.getShardIndexes(index)).get(fileId)) {
+                shardCount++;
+                parityCount += relays.getShardIndexes(index) < relays.getColumnCount() ? 0 : 1;
+                maxSeconds =
+                        Math.max(
+                                maxSeconds,
+                                worker.machine.fetchFromPeer(
+                                        relay, byteCount / relays.getColumnCount()));
+            }
+        }
+        if (shardCount < relays.getColumnCount()) {
+            TransferOutcome outcome =
+                    shardCount + unreachableCount < relays.getColumnCount()
+                            ? TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
+                            : TransferOutcome.TRANSFER_OUTCOME_FAILED;
+            worker.scheduleAfter(maxSeconds, () -> reportFailure(transfer, outcome));
+            return;
+        }
+        cluster.meter.copiedBytes += byteCount;
+        double decodingSeconds =
+                worker.machine.addThreadWork(
+                        byteCount
+                                * parityCount
+                                / shardCount
+                                * ShardSender.CODE_CPU_SECONDS_PER_BYTE);
+        worker.scheduleAfter(
+                Math.max(maxSeconds, decodingSeconds),
+                () -> storeReplica(transfer, stage.contentsByFileId.get(fileId)));
     }
 
     private void startUpload(ActiveTransfer transfer) {

@@ -23,6 +23,8 @@ final class WorkerDisk {
         }
     }
 
+    private static final double MAX_SHARD_FRACTION = 0.8;
+
     private final SimulatedWorker worker;
     private final double budgetBytes;
     private final Meter meter;
@@ -41,6 +43,20 @@ final class WorkerDisk {
 
     long getUsedBytes() {
         return usedBytes;
+    }
+
+    /** Returns false if shards would leave too little of the budget for files. */
+    boolean reserveShardBytes(long byteCount) {
+        if (usedBytes + byteCount > MAX_SHARD_FRACTION * budgetBytes) {
+            return false;
+        }
+        usedBytes += byteCount;
+        meter.peakDiskBytes = Math.max(meter.peakDiskBytes, usedBytes);
+        return true;
+    }
+
+    void releaseShardBytes(long byteCount) {
+        usedBytes -= byteCount;
     }
 
     @Nullable Replica findReplica(SimulatedPartition partition) {

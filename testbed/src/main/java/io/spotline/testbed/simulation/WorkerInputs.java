@@ -44,7 +44,7 @@ final class WorkerInputs {
         SimulatedStage stage = cluster.getStage(update.getStage());
         LocationTable table = tables.get(stage);
         if (table == null) {
-            if (update.getPartitionIndexesCount() > 0) {
+            if (update.getDigestsCount() == 0) {
                 throw new InvariantViolationException(
                         "%s received a delta of %s before a full table".formatted(worker, stage));
             }

@@ -83,6 +83,25 @@ final class WorkerMachine {
                 + Math.max(holder.machine.serveFetch(byteCount, 1), receiveFetch(byteCount, 1));
     }
 
+    /**
+     * Returns the seconds until both ends have handled one request that carries data to {@code
+     * peer}.
+     */
+    double sendToPeer(SimulatedWorker peer, double byteCount, boolean isBackground) {
+        connectToPeer(peer);
+
+        double seconds =
+                isBackground
+                        ? peer.machine.transferCopy(
+                                this,
+                                byteCount,
+                                network.requestCpuSeconds()
+                                        + byteCount * network.copyCpuSecondsPerByte())
+                        : Math.max(
+                                serveFetch(byteCount, 1), peer.machine.receiveFetch(byteCount, 1));
+        return worker.health.routeRequest(peer) + seconds;
+    }
+
     /** Returns the seconds that a thread without a slot needs for {@code cpuSeconds} of work. */
     double addThreadWork(double cpuSeconds) {
         double threadSeconds = cpuSeconds * worker.health.getSlowdownFactor() / speed;
@@ -95,16 +114,16 @@ final class WorkerMachine {
     /** Returns the seconds until both ends have handled the copy. */
     double receiveCopy(SimulatedWorker source, double byteCount, double cpuSeconds) {
         connectToPeer(source);
-        WorkerMachine sender = source.machine;
-        sender.recordServing(byteCount, 1, cpuSeconds);
         return worker.health.routeRequest(source)
-                + Math.max(
-                        addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
-                        sender.addCopy(
-                                sender.outboundLink,
-                                sender.outboundCopyLimit,
-                                byteCount,
-                                cpuSeconds));
+                + transferCopy(source.machine, byteCount, cpuSeconds);
+    }
+
+    private double transferCopy(WorkerMachine sender, double byteCount, double cpuSeconds) {
+        sender.recordServing(byteCount, 1, cpuSeconds);
+        return Math.max(
+                addCopy(inboundLink, inboundCopyLimit, byteCount, cpuSeconds),
+                sender.addCopy(
+                        sender.outboundLink, sender.outboundCopyLimit, byteCount, cpuSeconds));
     }
 
     void connectToPeers(BitSet workerIds) {

@@ -4,6 +4,7 @@ import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,12 +78,23 @@ final class RandomJobs {
         }
         boolean readsShuffle =
                 !inputs.isEmpty() && inputs.getFirst().getKind() == InputKind.INPUT_KIND_SHUFFLE;
+        boolean isKeyed = readsShuffle && random.nextInt(4) > 0;
+        RunBoundaries boundaries =
+                chooseElement(
+                        random,
+                        List.of(
+                                RunBoundaries.RUN_BOUNDARIES_NONE,
+                                RunBoundaries.RUN_BOUNDARIES_ANY,
+                                isKeyed
+                                        ? RunBoundaries.RUN_BOUNDARIES_STEPS
+                                        : RunBoundaries.RUN_BOUNDARIES_ANY));
         return new DivisionProfile(
-                readsShuffle && random.nextInt(4) > 0
-                        ? DivisionKind.DIVISION_KIND_BY_KEY
-                        : DivisionKind.DIVISION_KIND_BY_ORDINAL,
-                chooseElement(random, List.of(1, 3, 20, 1000, 100_000)),
-                chooseElement(random, List.of(0.0, 0.3, 0.99)));
+                        isKeyed
+                                ? DivisionKind.DIVISION_KIND_BY_KEY
+                                : DivisionKind.DIVISION_KIND_BY_ORDINAL,
+                        chooseElement(random, List.of(1, 3, 20, 1000, 100_000)),
+                        chooseElement(random, List.of(0.0, 0.3, 0.99)))
+                .withRuns(boundaries);
     }
 
     /** Returns the longest task of the last stage, in the engine's layout. */

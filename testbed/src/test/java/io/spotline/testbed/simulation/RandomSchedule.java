@@ -50,7 +50,8 @@ final class RandomSchedule {
         BROKEN_WORKER,
         SLOW_WORKER,
         BROKEN_LINKS,
-        WORKER_WITHOUT_STORE
+        WORKER_WITHOUT_STORE,
+        CORRUPT_SHARDS
     }
 
     private static final double MAX_FAULT_SECONDS = 40;
@@ -97,8 +98,10 @@ final class RandomSchedule {
                     cluster.submitJob(
                             jobs.isEmpty() ? 0 : random.nextDouble(faultPeriodSeconds / 2),
                             profile,
-                            random.nextInt(3) == 0
-                                    ? PolicyKind.ADAPTIVE
+                            random.nextBoolean()
+                                    ? chooseElement(
+                                            random,
+                                            List.of(PolicyKind.ADAPTIVE, PolicyKind.ADAPTIVE_GRID))
                                     : chooseElement(random, List.of(PolicyKind.values())),
                             random.nextInt(3) == 0 ? random.nextInt(workerCount) + 1 : 0));
         }
@@ -218,6 +221,7 @@ final class RandomSchedule {
                 }
             }
             case CORRUPT_FILE -> corruptFile(worker);
+            case CORRUPT_SHARDS -> worker.shards.corruptShards(random);
             case CORRUPT_CHECKPOINT -> job.stages.forEach(this::corruptCheckpointObject);
             case STORE_OUTAGE -> {
                 changeOutageCount(1);

@@ -1,0 +1,216 @@
+package io.spotline.scheduler.stripe;
+
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.GridPosition;
+import io.spotline.scheduler.state.GridRow;
+import io.spotline.scheduler.state.StageGrid;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the workers at positions in about as many rows as columns, and chooses relays from them. A
+ * worker keeps its position from stage to stage, and so its connections.
+ */
+public final class GridPlacement {
+    private static final int MAX_COLUMN_COUNT = 32;
+
+    /** The grid gets another shape if the fleet is outside these multiples of its positions. */
+    private static final double MIN_OCCUPANCY = 0.3;
+
+    private static final double MAX_OCCUPANCY = 1.25;
+
+    /** Workers refuse shards at 80% of their disk budget. */
+    private static final double MAX_DISK_FRACTION = 0.7;
+
+    private final Fleet fleet;
+    private final Set<WorkerState> placedWorkers = new HashSet<>();
+
+    /** Row by row. */
+    private @Nullable WorkerState[] positions = {};
+
+    private int columnCount;
+    private int rowCount;
+    private int fleetCursor;
+
+    public GridPlacement(Fleet fleet) {
+        this.fleet = fleet;
+    }
+
+    public static int chooseColumnCount(int workerCount) {
+        return Math.clamp(Math.round(Math.sqrt(workerCount)), 2, MAX_COLUMN_COUNT);
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the column count for a new stage, after a change of shape if the fleet needs one. */
+    int prepareGrid() {
+        int workerCount = fleet.getWorkersByLoad().size();
+        if (workerCount < MIN_OCCUPANCY * positions.length
+                || workerCount > MAX_OCCUPANCY * positions.length) {
+            int newColumnCount = chooseColumnCount(workerCount);
+            changeShape(Math.max(1, workerCount / newColumnCount), newColumnCount);
+        }
+        updatePositions();
+        return columnCount;
+    }
+
+    /**
+     * Continues with the positions that an earlier leader used for {@code grid}, if there are none.
+     */
+    void inheritPositions(StageGrid grid) {
+        if (positions.length == 0) {
+            changeShape(grid.rows.size(), grid.columnCount);
+            for (int index = 0; index < positions.length; index++) {
+                WorkerState relay = grid.getRow(index / columnCount).getRelay(index % columnCount);
+                if (relay != null && !placedWorkers.contains(relay)) {
+                    placeWorker(relay, index);
+                }
+            }
+        }
+    }
+
+    private void changeShape(int newRowCount, int newColumnCount) {
+        rowCount = newRowCount;
+        columnCount = newColumnCount;
+        positions = new WorkerState[rowCount * columnCount];
+        placedWorkers.clear();
+    }
+
+    /** Gives vacant positions to the workers without one. Any further workers share positions. */
+    void updatePositions() {
+        if (positions.length == 0) {
+            return;
+        }
+        int[] workerCounts = new int[columnCount];
+        for (int index = 0; index < positions.length; index++) {
+            WorkerState worker = positions[index];
+            if (worker != null && !canRelay(worker)) {
+                positions[index] = null;
+                placedWorkers.remove(worker);
+            } else if (worker != null) {
+                workerCounts[index % columnCount]++;
+            }
+        }
+        int sharedCount = 0;
+        for (WorkerState worker : listUnplacedWorkers()) {
+            if (placedWorkers.size() < positions.length) {
+                int index = findVacancy(workerCounts);
+                workerCounts[index % columnCount]++;
+                placeWorker(worker, index);
+            } else {
+                worker.gridPosition =
+                        createPosition(sharedCount++ * (columnCount + 1) % positions.length);
+            }
+        }
+    }
+
+    /** Alternates between the pools, so that each row is spread over them. */
+    private List<WorkerState> listUnplacedWorkers() {
+        Map<String, List<WorkerState>> workersByPool = new TreeMap<>();
+        for (WorkerState worker : fleet.getWorkers()) {
+            if (canRelay(worker) && !placedWorkers.contains(worker)) {
+                workersByPool.computeIfAbsent(worker.pool, _ -> new ArrayList<>()).add(worker);
+            }
+        }
+        record Entry(WorkerState worker, double order) {}
+        List<Entry> entries = new ArrayList<>();
+        for (List<WorkerState> workers : workersByPool.values()) {
+            for (int index = 0; index < workers.size(); index++) {
+                entries.add(new Entry(workers.get(index), (index + 0.5) / workers.size()));
+            }
+        }
+        entries.sort(Comparator.comparingDouble(Entry::order));
+        return entries.stream().map(Entry::worker).toList();
+    }
+
+    /** Returns the first vacancy of the column with the fewest workers. */
+    private int findVacancy(int[] workerCounts) {
+        int index = 0;
+        for (int column = 1; column < columnCount; column++) {
+            index = workerCounts[column] < workerCounts[index] ? column : index;
+        }
+        while (positions[index] != null) {
+            index += columnCount;
+        }
+        return index;
+    }
+
+    private void placeWorker(WorkerState worker, int index) {
+        positions[index] = worker;
+        placedWorkers.add(worker);
+        worker.gridPosition = createPosition(index);
+    }
+
+    private GridPosition createPosition(int index) {
+        return new GridPosition(
+                (index / columnCount + 1) % rowCount,
+                index % columnCount,
+                (double) (index % columnCount) / columnCount);
+    }
+
+    private static boolean canRelay(WorkerState worker) {
+        return worker.isRegistered && worker.isHealthy() && !worker.isDraining;
+    }
+
+    /**
+     * Returns the worker at the cell's position, else another of that column, else any, or null.
+     */
+    @Nullable WorkerState chooseRelay(GridRow row, int shardIndex) {
+        int parityIndex = shardIndex - row.grid.columnCount;
+        int firstRow = row.index + (parityIndex < 0 ? 0 : 1 + parityIndex / columnCount);
+        // The first parity shards of different rows go to different columns.
+        int column =
+                parityIndex < 0
+                        ? shardIndex * columnCount / row.grid.columnCount
+                        : (parityIndex + row.index * StageGrid.countBaseParityShards(columnCount))
+                                % columnCount;
+        WorkerState choice = null;
+        for (int offset = 0; offset < rowCount; offset++) {
+            WorkerState worker = positions[(firstRow + offset) % rowCount * columnCount + column];
+            if (worker == null || !acceptsCell(worker, row)) {
+                continue;
+            }
+            if (offset == 0) {
+                return worker;
+            }
+            choice = choice == null || worker.cells.size() < choice.cells.size() ? worker : choice;
+        }
+        return choice != null ? choice : chooseAnyRelay(row);
+    }
+
+    private @Nullable WorkerState chooseAnyRelay(GridRow row) {
+        List<WorkerState> workers = List.copyOf(fleet.getWorkers());
+        for (int count = 0; count < workers.size(); count++) {
+            fleetCursor = (fleetCursor + 1) % workers.size();
+            if (acceptsCell(workers.get(fleetCursor), row)) {
+                return workers.get(fleetCursor);
+            }
+        }
+        return null;
+    }
+
+    private static boolean acceptsCell(WorkerState worker, GridRow row) {
+        return canRelay(worker)
+                && worker.getDiskFraction() < MAX_DISK_FRACTION
+                && !row.hasRelay(worker);
+    }
+
+    /** Returns the workers that send to {@code row}, and so have connections to its relays. */
+    Stream<WorkerState> streamProducers(GridRow row) {
+        int firstIndex = (row.index + rowCount - 1) % rowCount * columnCount;
+        return Arrays.stream(positions, firstIndex, firstIndex + columnCount)
+                .filter(Objects::nonNull);
+    }
+}

@@ -1,0 +1,320 @@
+package io.spotline.scheduler.stripe;
+
+import io.spotline.protocol.GridColumns;
+import io.spotline.protocol.message.ShardOrder;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.scheduler.state.CheckpointState;
+import io.spotline.scheduler.state.Codeword;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.GridRow;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageGrid;
+import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.transfer.CopyPlacement;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gives each file of a striped stage that is in use one holder, and each of its shards to the relay
+ * of its cell. A holder sends the missing shards, and a file without a holder is decoded first.
+ */
+public final class ShardRepairer {
+    private static final int MAX_DECODINGS_PER_WORKER = 2;
+
+    /** After that, a file's missing shards wait for another change of its row's relays. */
+    private static final int MAX_FAILED_SEND_COUNT = 3;
+
+    /** After that, the file counts as lost. */
+    private static final int MAX_FAILED_DECODING_COUNT = 3;
+
+    private static final long RETRY_INTERVAL_MICROS = 500_000;
+
+    private record Decoding(Codeword codeword, WorkerState worker) {}
+
+    private record OrderKey(
+            WorkerState holder, GridRow row, BitSet shardIndexes, boolean isBackground) {}
+
+    private final Map<Long, Decoding> decodingsById = new LinkedHashMap<>();
+    private final Set<Codeword> decodedCodewords = new HashSet<>();
+    private final Map<WorkerState, Integer> decodingCounts = new HashMap<>();
+
+    /** The shard count for which each grid's relays and files were last examined. */
+    private final Map<StageGrid, Integer> shardCountsByGrid = new HashMap<>();
+
+    private final Set<Partition> deferredFiles = new LinkedHashSet<>();
+    private final Fleet fleet;
+    private final ShardCatalog catalog;
+    private final GridPlacement placement;
+    private final Outbox outbox;
+    private long nextRetryMicros;
+
+    public ShardRepairer(
+            Fleet fleet, ShardCatalog catalog, GridPlacement placement, Outbox outbox) {
+        this.fleet = fleet;
+        this.catalog = catalog;
+        this.placement = placement;
+        this.outbox = outbox;
+    }
+
+    /** Stripes the later results of {@code stage} as they are written, and the earlier ones now. */
+    public void startStriping(StageRun stage) {
+        catalog.createGrid(stage, placement.prepareGrid());
+    }
+
+    /** Call in each pass before leases, which name the relays. */
+    public void repairGrids() {
+        Map<StageGrid, Set<Partition>> changedFilesByGrid = catalog.getChangedFilesByGrid();
+        boolean mayHaveVacancy = catalog.takeVacancySignal();
+        if (outbox.getNowMicros() >= nextRetryMicros) {
+            nextRetryMicros = outbox.getNowMicros() + RETRY_INTERVAL_MICROS;
+            mayHaveVacancy = true;
+            shardCountsByGrid.keySet().retainAll(changedFilesByGrid.keySet());
+            retryDeferredFiles();
+        }
+        if (mayHaveVacancy && !changedFilesByGrid.isEmpty()) {
+            placement.updatePositions();
+        }
+        for (Map.Entry<StageGrid, Set<Partition>> entry : changedFilesByGrid.entrySet()) {
+            StageGrid grid = entry.getKey();
+            int shardCount = chooseShardCount(grid);
+            Integer previousCount = shardCountsByGrid.put(grid, shardCount);
+            boolean isWider = shardCount > (previousCount == null ? 0 : previousCount);
+            if (isWider) {
+                grid.stage.streamFiles().forEach(catalog::markChanged);
+            }
+            if (shardCount > 0) {
+                if (isWider || mayHaveVacancy) {
+                    assignRelays(grid, shardCount);
+                }
+                repairFiles(grid, shardCount, entry.getValue());
+            }
+        }
+    }
+
+    private void retryDeferredFiles() {
+        deferredFiles.forEach(catalog::markChanged);
+        deferredFiles.clear();
+    }
+
+    /** Returns 0 for a stage that nothing reads and the policy does not repair. */
+    private static int chooseShardCount(StageGrid grid) {
+        StageRun stage = grid.stage;
+        boolean isRepaired =
+                stage.copies.targetCount > 0
+                        || isInUse(stage)
+                        || stage.checkpoint.state == CheckpointState.PENDING
+                        || !stage.attempts.isEmpty();
+        return isRepaired && !stage.job.isEnding ? grid.countShards(stage.copies.targetCount) : 0;
+    }
+
+    private static boolean isInUse(StageRun stage) {
+        return stage.isFrontier() || stage.hasActiveReader();
+    }
+
+    private void assignRelays(StageGrid grid, int shardCount) {
+        grid.getRow(placement.getRowCount() - 1);
+        // Every row gets its data cells first, which readers need.
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+            for (GridRow row : grid.rows) {
+                WorkerState relay =
+                        row.getRelay(shardIndex) == null
+                                ? placement.chooseRelay(row, shardIndex)
+                                : null;
+                if (relay != null) {
+                    catalog.setRelay(new GridRow.Cell(row, shardIndex), relay);
+                }
+            }
+        }
+    }
+
+    private void repairFiles(StageGrid grid, int shardCount, Set<Partition> changedFiles) {
+        if (changedFiles.isEmpty()) {
+            return;
+        }
+        Map<OrderKey, ShardOrder.Builder> ordersByKey = new LinkedHashMap<>();
+        boolean isInUse = isInUse(grid.stage);
+        for (Partition file : List.copyOf(changedFiles)) {
+            if (!file.isCurrent() || !file.isAvailable()) {
+                continue;
+            }
+            if (file.holders.isEmpty()) {
+                startDecoding(file);
+            } else {
+                orderShards(file, grid, shardCount, isInUse, ordersByKey);
+            }
+        }
+        changedFiles.clear();
+        ordersByKey.forEach(
+                (key, order) ->
+                        outbox.getMessage(key.holder())
+                                .addShardOrders(
+                                        order.setRelays(
+                                                        key.row()
+                                                                .describeRelays(
+                                                                        shardCount,
+                                                                        key.shardIndexes()::get))
+                                                .setIsBackground(key.isBackground())));
+    }
+
+    private void orderShards(
+            Partition file,
+            StageGrid grid,
+            int shardCount,
+            boolean isInUse,
+            Map<OrderKey, ShardOrder.Builder> ordersByKey) {
+        WorkerState holder =
+                file.holders.stream()
+                        .filter(WorkerState::isHealthy)
+                        .findFirst()
+                        .orElse(file.holders.getFirst());
+        Codeword codeword =
+                file.codeword != null
+                        ? file.codeword
+                        : catalog.createCodeword(file, grid.findRow(holder));
+        WorkerState sender = codeword.getSender();
+        if ((sender != null && file.holders.contains(sender))
+                || codeword.getFailedSendCount() >= MAX_FAILED_SEND_COUNT) {
+            return;
+        }
+        BitSet shardIndexes = codeword.findMissingShards(shardCount);
+        if (shardIndexes.isEmpty()) {
+            return;
+        }
+        // Stripes that readers wait for go first, without the parity for bursts.
+        boolean isUrgent = isInUse && shardIndexes.nextSetBit(0) < grid.columnCount;
+        if (isUrgent) {
+            shardIndexes.clear(
+                    grid.countShards(StageGrid.BASE_COPY_COUNT), GridColumns.MAX_SHARD_COUNT);
+        }
+        codeword.startSend(holder, shardIndexes);
+        ordersByKey
+                .computeIfAbsent(
+                        new OrderKey(holder, codeword.row, shardIndexes, !isUrgent),
+                        _ -> ShardOrder.newBuilder())
+                .addKeys(file.createKey())
+                .addDigests(file.digest);
+    }
+
+    private void startDecoding(Partition file) {
+        Codeword codeword = Objects.requireNonNull(file.codeword);
+        if (decodedCodewords.contains(codeword)) {
+            return;
+        }
+        WorkerState worker =
+                chooseDecoder(placement.streamProducers(codeword.row), file)
+                        .or(
+                                () ->
+                                        placement
+                                                        .streamProducers(codeword.row)
+                                                        .anyMatch(other -> canDecode(other, file))
+                                                ? Optional.empty()
+                                                : chooseDecoder(
+                                                        fleet.getWorkersByLoad().stream(), file))
+                        .orElse(null);
+        if (worker == null) {
+            deferredFiles.add(file);
+            return;
+        }
+        Transfer.Builder transfer =
+                file.createTransfer(outbox.createId(), TransferKind.TRANSFER_KIND_DECODE)
+                        .setRelays(
+                                codeword.row.describeRelays(
+                                        codeword.row.getCellCount(), codeword::hasShard));
+        decodingsById.put(transfer.getTransferId(), new Decoding(codeword, worker));
+        decodedCodewords.add(codeword);
+        decodingCounts.merge(worker, 1, Integer::sum);
+        outbox.getMessage(worker).addTransfers(transfer);
+    }
+
+    private Optional<WorkerState> chooseDecoder(Stream<WorkerState> workers, Partition file) {
+        return workers.filter(
+                        worker ->
+                                canDecode(worker, file)
+                                        && countDecodings(worker) < MAX_DECODINGS_PER_WORKER)
+                .min(
+                        Comparator.comparingInt(this::countDecodings)
+                                .thenComparingLong(WorkerState::getUsedBytes));
+    }
+
+    /** A file that a reader or an upload waits for may fill the disk further than a copy. */
+    private static boolean canDecode(WorkerState worker, Partition file) {
+        return worker.acceptsData()
+                && (file.isRequired()
+                        || file.stage.hasActiveReader()
+                        || CopyPlacement.hasRoom(worker, file));
+    }
+
+    private int countDecodings(WorkerState worker) {
+        return decodingCounts.getOrDefault(worker, 0);
+    }
+
+    public void finishDecoding(TransferFinished result) {
+        Decoding decoding = decodingsById.remove(result.getTransferId());
+        if (decoding == null) {
+            return;
+        }
+        Codeword codeword = decoding.codeword();
+        endDecoding(decoding);
+        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+            retryDeferredFiles();
+        } else if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
+                || codeword.recordFailedDecoding() >= MAX_FAILED_DECODING_COUNT) {
+            findFile(codeword).ifPresent(catalog::discardCodeword);
+        } else {
+            findFile(codeword).ifPresent(deferredFiles::add);
+        }
+    }
+
+    /** A partition can have replaced the run whose decoding was ordered. */
+    private static Optional<Partition> findFile(Codeword codeword) {
+        return codeword.row.files.stream().filter(file -> file.codeword == codeword).findFirst();
+    }
+
+    private void endDecoding(Decoding decoding) {
+        decodedCodewords.remove(decoding.codeword());
+        decodingCounts.computeIfPresent(
+                decoding.worker(), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Call when {@code worker} is lost, drains or is quarantined. */
+    public void removeWorker(WorkerState worker) {
+        catalog.withdrawRelay(worker);
+        removeDecodings(decoding -> decoding.worker() == worker);
+    }
+
+    public void removeJob(JobRun job) {
+        removeDecodings(decoding -> decoding.codeword().row.grid.stage.job == job);
+        deferredFiles.removeIf(file -> file.stage.job == job);
+        catalog.removeJob(job);
+    }
+
+    private void removeDecodings(Predicate<Decoding> predicate) {
+        for (Iterator<Decoding> decodings = decodingsById.values().iterator();
+                decodings.hasNext(); ) {
+            Decoding decoding = decodings.next();
+            if (predicate.test(decoding)) {
+                decodings.remove();
+                endDecoding(decoding);
+                findFile(decoding.codeword()).ifPresent(catalog::markChanged);
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.spotline.testbed.simulation;
+
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.LocationUpdate;
+import io.spotline.protocol.message.StageCompleted;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a location table that says where stripes are. Files are {@link
+ * SimulatedStage#getFileId}s.
+ */
+final class StripeTable {
+    /** The files of one grid row, and their size. */
+    static final class Row {
+        final BitSet fileIds = new BitSet();
+        long byteCount;
+    }
+
+    final List<Row> rows = new ArrayList<>();
+    final BitSet unstripedIds = new BitSet();
+
+    /** The files that the table lists with neither a row nor a holder. */
+    final BitSet lostIds = new BitSet();
+
+    private final SimulatedStage stage;
+    private final int[] fileIds;
+    private final int[] rowNumbers;
+    private final Map<Integer, SimulatedWorker> relaysByCell = new HashMap<>();
+    private int columnCount;
+
+    StripeTable(SimulatedStage stage) {
+        this.stage = stage;
+        StageCompleted completion = Objects.requireNonNull(stage.completion);
+        fileIds =
+                IntStream.range(0, stage.files.length)
+                        .map(
+                                index ->
+                                        stage.getFileId(
+                                                new PartitionContent(
+                                                        stage.files[index],
+                                                        completion.getDigests(index),
+                                                        0)))
+                        .toArray();
+        rowNumbers = new int[fileIds.length];
+        Arrays.stream(fileIds).forEach(unstripedIds::set);
+    }
+
+    int getColumnCount() {
+        return columnCount;
+    }
+
+    void applyUpdate(LocationUpdate update, List<SimulatedWorker> peers, boolean isFullTable) {
+        columnCount = Math.max(columnCount, update.getColumnCount());
+        for (int index = 0; index < update.getPrimaryHoldersCount(); index++) {
+            int fileIndex = isFullTable ? index : update.getPartitionIndexes(index);
+            int rowNumber = update.getGridRowsCount() == 0 ? 0 : update.getGridRows(index);
+            if (rowNumber != rowNumbers[fileIndex]) {
+                changeRow(fileIndex, false);
+                rowNumbers[fileIndex] = rowNumber;
+                changeRow(fileIndex, true);
+            }
+            lostIds.set(fileIds[fileIndex], rowNumber == 0 && update.getPrimaryHolders(index) == 0);
+        }
+        for (int index = 0; index < update.getCellIndexesCount(); index++) {
+            int peerNumber = update.getCellRelays(index);
+            if (peerNumber == 0) {
+                relaysByCell.remove(update.getCellIndexes(index));
+            } else {
+                relaysByCell.put(update.getCellIndexes(index), peers.get(peerNumber - 1));
+            }
+        }
+    }
+
+    private void changeRow(int fileIndex, boolean isMember) {
+        int rowNumber = rowNumbers[fileIndex];
+        if (rowNumber == 0) {
+            unstripedIds.set(fileIds[fileIndex], isMember);
+            return;
+        }
+        while (rows.size() < rowNumber) {
+            rows.add(new Row());
+        }
+        Row row = rows.get(rowNumber - 1);
+        row.fileIds.set(fileIds[fileIndex], isMember);
+        row.byteCount += (isMember ? 1 : -1) * stage.files[fileIndex].storedBytes;
+    }
+
+    @Nullable SimulatedWorker getRelay(int rowIndex, int columnIndex) {
+        return relaysByCell.get(rowIndex * columnCount + columnIndex);
+    }
+
+    /** Returns the files of the tasks in {@code range}. */
+    BitSet listFileIds(InputRange range) {
+        BitSet result = new BitSet();
+        if (range.getEndPartition() - range.getFirstPartition() == stage.partitions.length) {
+            result.or(unstripedIds);
+            rows.forEach(row -> result.or(row.fileIds));
+        } else {
+            Arrays.stream(
+                            fileIds,
+                            stage.findFirstRow(range.getFirstPartition()),
+                            stage.findFirstRow(range.getEndPartition()))
+                    .forEach(result::set);
+        }
+        return result;
+    }
+}
