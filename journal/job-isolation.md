@@ -29,7 +29,8 @@ average of 45 to 90. Wall times are inflated and noisy at that load, so the tabl
 - A pipe between two JVMs carried 1.3 to 1.7 GB/s in writes of 64 KiB, with a round trip of 10 to 20 µs. Control messages would be free.
   Fetched input would cost another copy at that rate, or the fetch buffers would have to become shared mappings.
 
-The child JVM charges every job for a rare fault, and short jobs most. The supervisor charges the fault.
+The child JVM charges every job for a rare fault, and short jobs most. The supervisor charges the fault. It later also gave
+[dedicated JVMs](dedicated-jvms.md) to the jobs that cannot share one.
 
 ## The supervisor
 
