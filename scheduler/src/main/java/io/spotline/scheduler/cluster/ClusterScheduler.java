@@ -194,7 +194,7 @@ public final class ClusterScheduler implements Scheduler {
                         leases,
                         classifier,
                         outbox);
-        speculator = new Speculator(fleet, attempts, leases, classifier, outbox);
+        speculator = new Speculator(fleet, attempts, leases, classifier, health, outbox);
         hangBreaker = new HangBreaker(fleet, attempts, classifier, outbox);
 
         workerEvents =

@@ -2,6 +2,7 @@ package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.dispatch.AttemptClassifier.Status;
+import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
@@ -25,6 +26,7 @@ public final class Speculator {
     private final Attempts attempts;
     private final LeaseManager leases;
     private final AttemptClassifier classifier;
+    private final HealthMonitor health;
     private final Outbox outbox;
     private long nextScanMicros;
 
@@ -33,11 +35,13 @@ public final class Speculator {
             Attempts attempts,
             LeaseManager leases,
             AttemptClassifier classifier,
+            HealthMonitor health,
             Outbox outbox) {
         this.fleet = fleet;
         this.attempts = attempts;
         this.leases = leases;
         this.classifier = classifier;
+        this.health = health;
         this.outbox = outbox;
     }
 
@@ -102,8 +106,11 @@ public final class Speculator {
                 return;
             }
             if (leases.tryDuplicate(attempt, worker)) {
-                if (classifier.classifyAttempt(attempt) == Status.QUEUED) {
+                Status status = classifier.classifyAttempt(attempt);
+                if (status == Status.QUEUED) {
                     attempts.cancelAttempt(attempt);
+                } else if (status != Status.NORMAL) {
+                    health.recordStraggler(attempt.worker);
                 }
                 return;
             }

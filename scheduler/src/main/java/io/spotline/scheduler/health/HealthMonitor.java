@@ -89,6 +89,11 @@ public final class HealthMonitor {
         speeds.addSample(worker, sample);
     }
 
+    /** Call when an attempt on {@code worker} is duplicated because it takes too long. */
+    public void recordStraggler(WorkerState worker) {
+        speeds.recordStraggler(worker);
+    }
+
     public void recordLinkFailure(WorkerState reader, PeerUnreachable report) {
         WorkerState holder = fleet.findWorker(report.getWorkerId());
         if (holder != null

@@ -12,12 +12,18 @@ import java.util.Objects;
 
 /**
  * Finds the workers that compute several times slower than the fleet. A worker whose own estimate
- * is far below the median is asked for a probe. If that is low too, it is repeated together with
- * probes of reference workers, so that load which affects all workers is not taken for a fault.
+ * is far below the median, or that has a straggling attempt, is asked for a probe. If that is low
+ * too, it is repeated together with probes of reference workers, so that load which affects all
+ * workers is not taken for a fault.
  */
 final class SpeedComparison {
     /** Healthy machines differ by a factor of up to 2. */
     private static final double MAX_SLOW_RATIO = 0.25;
+
+    /**
+     * An estimate is only within a factor of 2, so a probe follows from this ratio to the median.
+     */
+    private static final double MAX_SUSPECT_RATIO = 0.35;
 
     private static final double MIN_RECOVERED_RATIO = 0.4;
     private static final int REFERENCE_COUNT = 3;
@@ -48,6 +54,7 @@ final class SpeedComparison {
         long phaseStartMicros;
         long nextProbeMicros;
         int comparisonCount;
+        boolean hasStraggler;
         References references = new References(List.of(), 0);
 
         /** The references' speed in the last comparison. */
@@ -77,6 +84,13 @@ final class SpeedComparison {
         if (sample.getIsProbe()) {
             measurements.probedSpeed = sample.getIterationsPerSecond();
             measurements.probeMicros = outbox.getNowMicros();
+        }
+    }
+
+    void recordStraggler(WorkerState worker) {
+        Measurements measurements = measurementsByWorker.get(worker);
+        if (measurements != null) {
+            measurements.hasStraggler = true;
         }
     }
 
@@ -123,15 +137,18 @@ final class SpeedComparison {
     private boolean isProbeDue(WorkerState worker, Measurements measurements) {
         return outbox.getNowMicros() >= measurements.nextProbeMicros
                 && (worker.health == WorkerHealth.SLOW
-                        || (worker.acceptsData() && isBelowMedian(measurements.estimatedSpeed)));
+                        || (worker.acceptsData()
+                                && (measurements.hasStraggler
+                                        || isBelowMedian(measurements.estimatedSpeed))));
     }
 
     private boolean isBelowMedian(double speed) {
-        return speed < MAX_SLOW_RATIO * medianSpeed;
+        return speed < MAX_SUSPECT_RATIO * medianSpeed;
     }
 
     private void startPhase(WorkerState worker, Measurements measurements, Phase phase) {
         measurements.phase = phase;
+        measurements.hasStraggler = false;
         measurements.phaseStartMicros = outbox.getNowMicros();
         outbox.getMessage(worker).setProbeSpeed(true);
     }

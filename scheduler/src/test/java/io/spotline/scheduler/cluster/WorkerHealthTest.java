@@ -149,6 +149,18 @@ class WorkerHealthTest {
     }
 
     @Test
+    void probesTheWorkerOfAStragglingAttempt() {
+        submitJob(PolicyKind.LINEAGE);
+        List.copyOf(cluster.leases).stream()
+                .filter(lease -> lease.workerId() != 1)
+                .forEach(lease -> cluster.finishTask(lease, 1));
+
+        measureSpeeds(_ -> 100, this::slowDownFirst, 2);
+
+        assertThat(listQuarantinedIds()).containsExactly(1L);
+    }
+
+    @Test
     void keepsAWorkerOfHalfTheSpeed() {
         measureSpeeds(this::slowDownFirst, workerId -> workerId == 1 ? 50 : 100, 10);
 

@@ -3,6 +3,7 @@ package io.spotline.worker.task;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.worker.process.CrashRecord;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class SlotPool implements AutoCloseable {
     private final NavigableSet<Ticket> queue = new TreeSet<>(START_ORDER);
     private final Map<Ticket, Long> startNanosBySlotHolder = new HashMap<>();
     private final Set<Ticket> abandonedTickets = new HashSet<>();
+    private final Map<Long, Long> cpuNanosByThreadId = new ConcurrentHashMap<>();
     private long submittedCount;
     private long releasedSlotNanos;
     private boolean isIsolatedTaskRunning;
@@ -141,7 +144,23 @@ public final class SlotPool implements AutoCloseable {
                 && startNanosBySlotHolder.size() < (ticket.spec.getIsolated() ? 1 : slotCount);
     }
 
+    /** Returns the CPU time that the tasks' threads have used since the previous call. */
+    long takeCpuNanos() {
+        long totalNanos = 0;
+        for (var entries = cpuNanosByThreadId.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<Long, Long> entry = entries.next();
+            long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(entry.getKey());
+            if (cpuNanos < 0) {
+                entries.remove();
+            } else {
+                totalNanos += cpuNanos - entry.setValue(cpuNanos);
+            }
+        }
+        return totalNanos;
+    }
+
     private void runTasks(Ticket firstTicket) {
+        cpuNanosByThreadId.putIfAbsent(Thread.currentThread().threadId(), 0L);
         for (Ticket ticket = firstTicket; ticket != null; ticket = finishTask(ticket)) {
             RunningTask task =
                     RunningTask.newBuilder()

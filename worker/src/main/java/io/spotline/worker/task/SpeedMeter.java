@@ -5,8 +5,12 @@ import io.spotline.protocol.message.CpuSpeed;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -32,10 +36,15 @@ public final class SpeedMeter {
 
     private static final double MIN_CORE_FRACTION = 0.02;
 
+    /** A process that gets this fraction of a core per slot may be at its CPU quota. */
+    private static final double MIN_QUOTA_FRACTION = 0.75;
+
+    private static final String AFFINITY_FIELD = "Cpus_allowed:";
+
     private final WorkerLoop loop;
     private final EventSink events;
     private final SlotPool slots;
-    private long previousCpuNanos;
+
     private long previousSlotNanos;
     private int sampleCount;
     private double coreFraction = 1;
@@ -62,7 +71,7 @@ public final class SpeedMeter {
                 SAMPLE_INTERVAL,
                 () ->
                         loop.runBlocking(
-                                () -> new Sample(measureLoopSpeed(), getProcessCpuNanos()),
+                                () -> new Sample(measureLoopSpeed(), slots.takeCpuNanos()),
                                 this::addSample));
     }
 
@@ -76,16 +85,18 @@ public final class SpeedMeter {
         if (slotNanos - previousSlotNanos > SAMPLE_INTERVAL.toNanos() / 4) {
             coreFraction =
                     clampFraction(
-                            (double) (sample.cpuNanos() - previousCpuNanos)
-                                    / (double) (slotNanos - previousSlotNanos));
+                            (double) sample.cpuNanos() / (double) (slotNanos - previousSlotNanos));
         }
-        previousCpuNanos = sample.cpuNanos();
+
         previousSlotNanos = slotNanos;
         double speed = sample.loopSpeed() * coreFraction;
         // One low sample can be a pause.
         double estimate = Math.max(speed, previousSpeed);
         previousSpeed = speed;
-        if (++sampleCount > WARMUP_SAMPLE_COUNT
+        if (++sampleCount == WARMUP_SAMPLE_COUNT) {
+            // Without tasks, the estimates would not show a lack of CPU time.
+            startProbe();
+        } else if (sampleCount > WARMUP_SAMPLE_COUNT
                 && Math.max(estimate, reportedSpeed)
                         > MIN_REPORTED_CHANGE * Math.min(estimate, reportedSpeed)) {
             reportSpeed(estimate, false);
@@ -123,12 +134,35 @@ public final class SpeedMeter {
             loopSpeed = Math.max(loopSpeed, measureLoopSpeed());
             elapsedNanos = System.nanoTime() - startNanos;
         } while (elapsedNanos < PROBE_DURATION.toNanos());
-        // The CPU time that the worker's other threads take from the probe is no fault.
-        double cpuNanos =
-                Math.max(
-                        (double) (threads.getCurrentThreadCpuTime() - startThreadNanos),
-                        (double) (getProcessCpuNanos() - startProcessNanos) / slots.getSlotCount());
-        return new Probe(loopSpeed, clampFraction(cpuNanos / (double) elapsedNanos));
+        double threadCores =
+                (double) (threads.getCurrentThreadCpuTime() - startThreadNanos)
+                        / (double) elapsedNanos;
+        double processCores =
+                (double) (getProcessCpuNanos() - startProcessNanos) / (double) elapsedNanos;
+        // The CPU time that the worker's other threads take from the probe is no fault. They take
+        // none
+        // while they run on further cores, unless a quota limits their sum.
+        int sharedCoreCount =
+                processCores >= MIN_QUOTA_FRACTION * slots.getSlotCount()
+                        ? slots.getSlotCount()
+                        : countAllowedCores();
+        return new Probe(
+                loopSpeed, clampFraction(Math.max(threadCores, processCores / sharedCoreCount)));
+    }
+
+    /** The JVM's own count is set to the number of slots. */
+    private int countAllowedCores() {
+        try {
+            for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+                if (line.startsWith(AFFINITY_FIELD)) {
+                    String mask = line.substring(AFFINITY_FIELD.length()).strip().replace(",", "");
+                    return new BigInteger(mask, 16).bitCount();
+                }
+            }
+        } catch (IOException _) {
+            // Not Linux.
+        }
+        return slots.getSlotCount();
     }
 
     private static double clampFraction(double fraction) {
