@@ -31,6 +31,19 @@ one run the scheduler started 0.26 s after the kill; the rest is 1,000 registrat
 The promise check passed 27 runs with these changes: 13 with the seeds' own faults, 8 with only coordinator kills, and 6 with only
 pauses and partitions. Those 6 had 42 tenures and no early election, at a load average above 30.
 
+### The early election alone
+
+Two groups of three coordinators at `575ebc8`, one without `LeaderWatcher`, each lost its leader to SIGKILL 15 times, alternately. The
+time ends when another member's `GET /health` says `leader`. Measured at a load average of 71 to 78 on 32 cores.
+
+| Variant | Least | Median | Most |
+| --- | --- | --- | --- |
+| With `EarlyElection` | 0.27 s | 0.45 s | 0.90 s |
+| Without | 1.03 s | 1.13 s | 1.71 s |
+
+It stays: it saves 0.7 s, and a failover of 1,000 workers has taken up to 4.7 s of the 5 s allowed. It needs a refused connection, so
+it gains nothing when the leader's whole machine vanishes.
+
 ## Options
 
 | Question | Built | Not built, and why |

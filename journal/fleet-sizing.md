@@ -63,4 +63,4 @@ The stage times of the last job with the same stage names avoid that. They were 
 submission, with twice the input. Fingerprints are not compared, because equal fingerprints imply equal names.
 
 A user has no failure-free run to divide the bill by. Scaling the billed time by the useful share of compute gave 0.262, 0.263,
-0.292 and 0.290 on four simulated nights whose true ratios were 0.268, 0.265, 0.299 and 0.304.
+0.292 and 0.290 on four simulated nights whose true ratios were 0.268, 0.265, 0.299 and 0.304. [bill-ratio.md](bill-ratio.md) has the current estimate.

@@ -1,0 +1,54 @@
+# The bill ratio without a failure-free run
+
+## Problem
+
+The ratio's denominator is the bill of a run without failures, which a user does not have. At `9a20082` a chain under `crash` on 100
+machines reported 0.273 for a true 0.336, so a missed limit read as met. The estimate gave each stage the tail of an undivided task,
+0.7 times its mean, although division had removed most of that tail. It also omitted the coordinators.
+
+## Options
+
+Every option starts from the slot time of accepted work, less the CPU time of copies. That part was within 1% of the failure-free
+run's in 16 of 20 completed simulated nights, and at most 5.5% too high. They differ in the idle time that they add.
+
+Simulated errors of the ratio, with `peak` seed 1 and `crash` seeds 1 and 2. HashChain and the nightly pipeline have 100 workers on the
+`overlay` network; one `crash` night of the latter reached its time limit and is omitted.
+
+| Idle time | HashChain | The same, undivided | Nightly pipeline | Full size on 40 workers |
+| --- | --- | --- | --- | --- |
+| A tail of 0.7 tasks per stage (`9a20082`) | -8% to -13% | +2% to +3% | -4%, -17% | -4% to -6% |
+| All that was measured | -3% to -4% | +2% to +5% | -26%, -32% | -0.3% |
+| **The accepted work's part of it**, against rebuilds, discarded attempts and waits for lost inputs | -2% to -3% | +6% to +10% | -3%, -6% | -0.3% |
+| The same, with missing workers taking a part | -1% to -2% | +7% to +12% | -2%, -5% | -0.3% |
+
+- The last row is slightly better here, but wrong after an outage of the whole fleet, in which no slot idles.
+- Undivided stages idle *less* under faults, because second attempts and missing workers take the place of idle slots. So the modeled
+  tail stays, as a lower bound, for stages whose plan allows no division. With fetches and barriers counted separately, it is 0.6 tasks.
+- The estimate reads nothing about splits, heads or pieces. A divisible stage counts as undivided only if it lasted as long as its mean task.
+- Stages without a revocation cannot calibrate the others: under `crash` on 100 machines there are 164 revocations in 45 stages.
+- Eight tasks divided among 32 workers still gave -6%. Most of the excess was tails in which attempts fetched, so those are left out.
+
+## Results
+
+The last rule and the 0.6 were fitted to the nights above and those of `BillRatioTest`, which are now between -3.9% and +2.8%. These
+runs came afterwards, one each:
+
+| Job | Workers | Error of the ratio | |
+| --- | --- | --- | --- |
+| HashChain | 100 | -0.5%, -2.0% | simulated, `peak` seed 11 and `crash` seed 12 |
+| The same, undivided | 100 | +0.9%, +2.6% | the same |
+| Nightly pipeline | 100 | -2.9%, -4.2% | the same |
+| Nightly pipeline, `datacenter` | 24 | -1.5%, -0.7% | the same |
+| Full size | 40 | -0.3%, -0.1% | the same |
+| HashChain, `rows=60000`, 20 stages | 5 | +1.4% | time-scaled |
+| 16 shuffles whose `map` sleeps 2.5 ms for each of 24,000 rows | 12 | -3.6%: 0.292 for 0.303. At `9a20082`, -10%: 0.275 for 0.307. | time-scaled |
+
+The real pairs are `spotline run --policy lineage` and `spotline run --trace FILE --time-scale 100`, with `spotline trace crash --seed 7411
+--burst-jitter-s 1000`, on one 32-core machine at a load average of 65 to 80. No pair has run on separate machines.
+
+## What remains
+
+- The error is mostly negative: faults lengthen fetches and tails more than in proportion, and replacements compile their code again.
+- The correction for copies is their bytes times the measured CPU time per byte. Protection that does not count as copied bytes stays in the
+  estimate, and lowers the ratio.
+- A divisible stage that one key dominates has no modeled tail. Concurrent jobs were not compared with their own failure-free runs.
