@@ -155,7 +155,7 @@ The machine ran out of threads for some seconds, which caused the incomplete run
 | 29 | A hanging command got no second attempt, and a crashing job beside it never ended. | Retries waited for the worker with the fewest failures, whose slots hanging commands held, and isolated attempts waited behind them. | 11116, 11195, 11346 | In part: `50ab0ed`, `0209e00`. Runs with four or five hanging commands still failed. |
 | 30 | Times fell after a recovery or an election among outdated disks. | Replies showed replicated accounting that was not in the decision log. | 9 of 48 at `5a93345`; 0 of 106 after the fix | `b2d4265` |
 | 31 | A worker without the program failed jobs. | For 4 s it was the only worker; or it restarted, and counted as three. | 11371; 11116 | `e97ad9d`; `7043b05` |
-| 32 | The compute time of a cancelled or failed job was too low. | It ended before the workers had reported to the new leader, or they had died. | 11341, 11374 | Open for live workers; [a stated limit](#lost-compute-time) for dead ones |
+| 32 | The compute time of a cancelled or failed job was too low. | It ended before the workers had reported to the new leader, or they had died. | 11341, 11374 | `34dcd5f` and `575ebc8` for live workers; [a stated limit](#lost-compute-time) for dead ones |
 
 - The fix of bug 26 passes the output through a thread that computes checksums. One task piping 1 GiB through `cat` had a median of 232 MB/s
   (149 to 348) against 269 MB/s (202 to 371) before: 18 measurements each, alternating, at load averages above 100.
@@ -257,11 +257,13 @@ The bound now omits a task only if all of these hold. Both histories pass, and a
 - Its worker's process ended before the next leader's first decision.
 - No other attempt of the task counts.
 
-Seed 11341 was not verified again, because its history was not available. A job that ends before live workers have reported still fails the check.
+Seed 11341 was not verified again, because its history was not available. A job that ended before live workers had reported still failed the check.
+Since `575ebc8`, a new leader fails or cancels a job only after its wait for the workers. Seeds 3301, 11341 and 11505 then passed, which
+is weak evidence, because the timing differs. `FailoverTest`, `ComputeTimeTest` and `ClusterClockTest` fail without the fixes.
 
 | # | Violation | Cause, inferred from the history and the code | Seeds | Fix |
 | --- | --- | --- | --- | --- |
-| 33 | Two completed jobs reported wall times of 14.4 and 28.7 s, instead of at least 23.1 and 37.2 s. | The leader was paused for 11 s, while the next leader restarted. `ClusterClock.recordNewEntry` takes the first entry of a tenure as current, so an entry that was delayed by the pause probably moved that member's estimate back. | 11505 | Open |
+| 33 | Two completed jobs reported wall times of 14.4 and 28.7 s, instead of at least 23.1 and 37.2 s. | The leader was paused for 11 s, while the next leader restarted. `ClusterClock.recordNewEntry` takes the first entry of a tenure as current, so an entry that was delayed by the pause probably moved that member's estimate back. | 11505 | [The clock moves back only to current entries](store-identity-and-clock.md#clock-skew) |
 
 ## Review of `b91484d`
 
