@@ -37,7 +37,7 @@ class ComputeTimeTest {
                                 .setComputeMicros(TASK_SECONDS * 1_000_000L));
                 group.stopMember(0);
             }
-            group.startMember(0, withLongWorkerTimeout(group.createConfig(0)));
+            group.startMember(0, Duration.ofHours(1), CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT);
             FutureTask<Integer> cancellation =
                     new FutureTask<>(() -> group.cancelJob(jobId).statusCode());
             Thread.startVirtualThread(cancellation);
@@ -61,18 +61,5 @@ class ComputeTimeTest {
             assertThat(group.getJob(jobId).getComputeSeconds())
                     .isGreaterThanOrEqualTo(TASK_SECONDS);
         }
-    }
-
-    private static CoordinatorConfig withLongWorkerTimeout(CoordinatorConfig config) {
-        return new CoordinatorConfig(
-                config.address(),
-                config.groupAddresses(),
-                config.dataDirectory(),
-                config.storeUri(),
-                config.credentialsPath(),
-                config.minWorkerCount(),
-                Duration.ofHours(1),
-                config.electionTimeout(),
-                config.autoscaling());
     }
 }

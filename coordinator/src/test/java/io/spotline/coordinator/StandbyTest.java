@@ -77,20 +77,8 @@ class StandbyTest {
     }
 
     private void restartWithLongTimeouts(int index) throws Exception {
-        CoordinatorConfig config = group.createConfig(index);
         group.stopMember(index);
-        group.startMember(
-                index,
-                new CoordinatorConfig(
-                        config.address(),
-                        config.groupAddresses(),
-                        config.dataDirectory(),
-                        config.storeUri(),
-                        config.credentialsPath(),
-                        config.minWorkerCount(),
-                        UNREACHED_TIMEOUT,
-                        UNREACHED_TIMEOUT,
-                        config.autoscaling()));
+        group.startMember(index, UNREACHED_TIMEOUT, UNREACHED_TIMEOUT);
         waitUntil("the member follows", () -> group.knowsLeader(index, leaderIndex));
     }
 

@@ -103,6 +103,23 @@ public final class TestGroup implements AutoCloseable {
         startMember(index, createConfig(index));
     }
 
+    void startMember(int index, Duration workerTimeout, Duration electionTimeout)
+            throws IOException {
+        CoordinatorConfig config = createConfig(index);
+        startMember(
+                index,
+                new CoordinatorConfig(
+                        config.address(),
+                        config.groupAddresses(),
+                        config.dataDirectory(),
+                        config.storeUri(),
+                        config.credentialsPath(),
+                        config.minWorkerCount(),
+                        workerTimeout,
+                        electionTimeout,
+                        config.autoscaling()));
+    }
+
     void startMember(int index, CoordinatorConfig memberConfig) throws IOException {
         members[index] =
                 Coordinator.start(
