@@ -82,11 +82,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Submits a job of the package {@code jobs} under the policy {@code lineage}. */
     String submitJob(
-            Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri)
-            throws Exception {
-        Map<String, String> arguments = new HashMap<>(jobArguments);
+            Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri) throws Exception { return submitJob(jobClass, jobArguments, outputUri, "lineage"); }
+
+String submitJob(Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri, String policy) throws Exception { Map<String, String> arguments = new HashMap<>(jobArguments);
         arguments.put("control", controlDirectory.toString());
-        JobOptions options = JobOptions.newBuilder().setPolicy("lineage").build();
+        JobOptions options = JobOptions.newBuilder().setPolicy(policy).build();
         return JobSubmission.planJob(jobsJar, jobClass.getName(), arguments, outputUri, options)
                 .submitJob(client)
                 .getJobId();
@@ -148,9 +148,11 @@ final class TestCluster implements AutoCloseable {
         return report;
     }
 
-    String readOutput() throws Exception {
+    String readOutput() throws Exception { return readOutput(OUTPUT_URI); }
+
+String readOutput(String outputUri) throws Exception {
         Path output = Files.createTempDirectory(directory, "output");
-        new OutputReader(store).downloadOutput(OUTPUT_URI, output);
+        new OutputReader(store).downloadOutput(outputUri, output);
         return TestFiles.concatenateParts(output);
     }
 
