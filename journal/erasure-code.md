@@ -33,3 +33,17 @@ Measured with `ErasureCodeBenchmark`, three runs on one core of an AMD EPYC, wit
 | A relay keeps bucket offsets in memory | A damaged offset on disk could select valid blocks of other buckets, or none, and no block checksum would notice. |
 | The decoder rebuilds the index from the block headers | The index has up to 256 KiB, which every parity shard would otherwise carry. |
 | A file's block hash is cached | A repair sends one stripe, and would otherwise read 28. |
+
+## What a striped stage costs a worker
+
+Measured with HashChain (`rows=1000000 rounds=1 stages=12`, 3.26 GB of stage output) on 9 local workers with TLS, three alternating
+runs on a loaded machine. The grid had 3 stripes and 2 parity shards, and sent 5.4 GB of them.
+
+| CPU-seconds of all workers | Direct | Grid |
+| --- | --- | --- |
+| Event loop and partition server | 20 to 21 | 48 to 49 |
+| Disk threads, which also encode | under 4.5 | 20 to 22 |
+| All threads, with compilation | 80 to 88 | 136 to 140 |
+
+A GB of shards thus costs about 10 CPU-seconds, and a GB that is read directly about 7. Memory copies were about
+5% of the difference in one profile, so a chunk remains a protobuf field of an ordinary request.

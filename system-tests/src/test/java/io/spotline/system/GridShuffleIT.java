@@ -1,12 +1,13 @@
 package io.spotline.system;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
-import static io.spotline.testsupport.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.spotline.system.jobs.OrderSensitiveJob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.spotline.system.jobs.OrderSensitiveJob;
 
 /**
  * Six workers form a grid of three rows and two columns. Each fault comes while one key holds up
@@ -35,19 +35,26 @@ class GridShuffleIT extends WorkerFaultFixture {
         cluster = new TestCluster(directory, getClass().getSimpleName(), WORKER_COUNT, 1);
         awaitWorkerCount(WORKER_COUNT);
         cluster.holdStage(1);
-        jobId = cluster.submitJob(OrderSensitiveJob.class, Map.of(), TestCluster.OUTPUT_URI, "adaptive-grid");
+        jobId =
+                cluster.submitJob(
+                        OrderSensitiveJob.class, Map.of(), TestCluster.OUTPUT_URI, "adaptive-grid");
         cluster.awaitStageStart(1);
         // A worker has a partition of stage 1 only once an attempt has finished its range.
         waitUntil(
                 "several workers have runs of stage 1, and have sent all shards",
-                () -> listStageFiles(1).stream().map(Path::getParent).distinct().count() >= WORKER_COUNT / 2
-                        && listFiles(".parity").isEmpty());
+                () ->
+                        listStageFiles(1).stream().map(Path::getParent).distinct().count()
+                                        >= WORKER_COUNT / 2
+                                && listFiles(".parity").isEmpty());
     }
 
     private List<Path> listFiles(String suffix) throws IOException {
         while (true) {
             try {
-                return TestFiles.listFiles(cluster.processes.getDirectory().resolve("disks")).stream().filter(file -> file.toString().endsWith(suffix)).toList();
+                return TestFiles.listFiles(cluster.processes.getDirectory().resolve("disks"))
+                        .stream()
+                        .filter(file -> file.toString().endsWith(suffix))
+                        .toList();
             } catch (UncheckedIOException | NoSuchFileException _) {
                 // A worker deleted a file during the walk.
             }
@@ -55,10 +62,17 @@ class GridShuffleIT extends WorkerFaultFixture {
     }
 
     private List<Path> listStageFiles(int stageIndex) throws IOException {
-return listFiles(".partition").stream().filter(file -> file.getFileName().toString().startsWith(jobId + "-" + stageIndex + "-") && file.toFile().length() > 0).toList();
-}
+        return listFiles(".partition").stream()
+                .filter(
+                        file ->
+                                file.getFileName()
+                                                .toString()
+                                                .startsWith(jobId + "-" + stageIndex + "-")
+                                        && file.toFile().length() > 0)
+                .toList();
+    }
 
-private static List<String> listWorkerNames(int count) {
+    private static List<String> listWorkerNames(int count) {
         return IntStream.range(0, count).mapToObj(LocalCluster::getWorkerName).toList();
     }
 
@@ -66,11 +80,15 @@ private static List<String> listWorkerNames(int count) {
     private JobReport awaitIdenticalOutput() throws Exception {
         cluster.releaseStage(1);
         JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
-        String directJobId = cluster.submitJob(OrderSensitiveJob.class, Map.of(), DIRECT_OUTPUT_URI, "adaptive-direct");
+        String directJobId =
+                cluster.submitJob(
+                        OrderSensitiveJob.class, Map.of(), DIRECT_OUTPUT_URI, "adaptive-direct");
         JobReport directReport = cluster.awaitState(directJobId, JobStates.COMPLETED);
 
         assertThat(directReport.getStagesList()).allMatch(stage -> stage.getStripeCount() == 0);
-        assertThat(cluster.readOutput()).hasLineCount(OrderSensitiveJob.ROW_COUNT).isEqualTo(cluster.readOutput(DIRECT_OUTPUT_URI));
+        assertThat(cluster.readOutput())
+                .hasLineCount(OrderSensitiveJob.ROW_COUNT)
+                .isEqualTo(cluster.readOutput(DIRECT_OUTPUT_URI));
         return report;
     }
 
@@ -88,7 +106,10 @@ private static List<String> listWorkerNames(int count) {
     @Test
     void lossOfAProducerAndRelayRebuildsNothing() throws Exception {
         Path file = listStageFiles(0).getFirst();
-        cluster.processes.revokeProcesses(listWorkerNames(WORKER_COUNT).stream().filter(name -> file.startsWith(cluster.processes.getDiskDirectory(name))).toList());
+        cluster.processes.revokeProcesses(
+                listWorkerNames(WORKER_COUNT).stream()
+                        .filter(name -> file.startsWith(cluster.processes.getDiskDirectory(name)))
+                        .toList());
 
         JobReport report = awaitIdenticalOutput();
 

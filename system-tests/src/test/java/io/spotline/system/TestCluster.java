@@ -82,9 +82,18 @@ final class TestCluster implements AutoCloseable {
 
     /** Submits a job of the package {@code jobs} under the policy {@code lineage}. */
     String submitJob(
-            Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri) throws Exception { return submitJob(jobClass, jobArguments, outputUri, "lineage"); }
+            Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri)
+            throws Exception {
+        return submitJob(jobClass, jobArguments, outputUri, "lineage");
+    }
 
-String submitJob(Class<? extends Job> jobClass, Map<String, String> jobArguments, String outputUri, String policy) throws Exception { Map<String, String> arguments = new HashMap<>(jobArguments);
+    String submitJob(
+            Class<? extends Job> jobClass,
+            Map<String, String> jobArguments,
+            String outputUri,
+            String policy)
+            throws Exception {
+        Map<String, String> arguments = new HashMap<>(jobArguments);
         arguments.put("control", controlDirectory.toString());
         JobOptions options = JobOptions.newBuilder().setPolicy(policy).build();
         return JobSubmission.planJob(jobsJar, jobClass.getName(), arguments, outputUri, options)
@@ -148,9 +157,11 @@ String submitJob(Class<? extends Job> jobClass, Map<String, String> jobArguments
         return report;
     }
 
-    String readOutput() throws Exception { return readOutput(OUTPUT_URI); }
+    String readOutput() throws Exception {
+        return readOutput(OUTPUT_URI);
+    }
 
-String readOutput(String outputUri) throws Exception {
+    String readOutput(String outputUri) throws Exception {
         Path output = Files.createTempDirectory(directory, "output");
         new OutputReader(store).downloadOutput(outputUri, output);
         return TestFiles.concatenateParts(output);

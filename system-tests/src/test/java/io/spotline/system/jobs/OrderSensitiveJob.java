@@ -31,20 +31,24 @@ public final class OrderSensitiveJob implements Job {
         Dataset<Row> rows = pipeline.range(ROW_COUNT).map(Row.class, OrderSensitiveJob::createRow);
         for (int stage = 1; stage <= 3; stage++) {
             int stageIndex = stage;
-            rows = rows.keyByLong(Row::key)
-                    .groupByKey(
-                            Row.class,
-                            (key, values, output) -> {
-                                if (key == GATED_KEY && stageIndex == 1) {
-                                    GatedJob.passGate(control, stageIndex);
-                                }
-                                LockSupport.parkNanos(KEY_DELAY.toNanos());
-                                long hash = key;
-                                for (Row row : values) {
-                                    hash = 31 * hash + row.value() + Arrays.hashCode(row.payload());
-                                    output.emit(createRow(hash));
-                                }
-                            });
+            rows =
+                    rows.keyByLong(Row::key)
+                            .groupByKey(
+                                    Row.class,
+                                    (key, values, output) -> {
+                                        if (key == GATED_KEY && stageIndex == 1) {
+                                            GatedJob.passGate(control, stageIndex);
+                                        }
+                                        LockSupport.parkNanos(KEY_DELAY.toNanos());
+                                        long hash = key;
+                                        for (Row row : values) {
+                                            hash =
+                                                    31 * hash
+                                                            + row.value()
+                                                            + Arrays.hashCode(row.payload());
+                                            output.emit(createRow(hash));
+                                        }
+                                    });
         }
         rows.writeText("values", row -> Long.toString(row.value()));
     }
