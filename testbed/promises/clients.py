@@ -329,13 +329,19 @@ class Clients:
         """Run jobs on the idle cluster, where the jobs of a group overlap and are divided."""
         groups = list(self.configuration.fault_free_groups)
         random.Random(self.seed).shuffle(groups)
-        for index, kinds in enumerate(groups[:MAX_FAULT_FREE_GROUP_COUNT]):
+        for index, (kinds, delay_millis) in enumerate(
+            groups[:MAX_FAULT_FREE_GROUP_COUNT]
+        ):
             if self.is_expired():
                 return
             self.start_fault_free_period()
             keys = [f"{FAULT_FREE_KEY_PREFIX}{index}-{kind}" for kind in kinds]
             with ThreadPoolExecutor() as executor:
-                list(executor.map(self.run_job_on_all_workers, keys, kinds, repeat(40)))
+                list(
+                    executor.map(
+                        self.run_job_on_all_workers, keys, kinds, repeat(delay_millis)
+                    )
+                )
 
     def run_reader(self, address: str) -> None:
         """List the jobs at one coordinator, so that a former leader gets requests too."""

@@ -1,6 +1,7 @@
 """The cluster, the additional job and the additional faults that a seed selects."""
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 from promises.reference import (
     SHUFFLE_JOB_KINDS,
@@ -12,6 +13,13 @@ from promises.workload import COMMON_JOB_KINDS, DETERMINISTIC_JOB_KINDS
 
 PIPE_JOB_KINDS = tuple(kind for kind in SLOW_JOB_KINDS if "pipe" in kind)
 FAILING_JOB_KINDS = ("exiting", "killed", "salted")
+
+
+class JobGroup(NamedTuple):
+    """Jobs that run together. With delay_millis=200, their attempts store pieces as they go."""
+
+    kinds: tuple[str, ...]
+    delay_millis: int
 
 
 @dataclass(frozen=True)
@@ -30,8 +38,8 @@ class Configuration:
     slow_job_delays_millis: tuple[int, ...] = (10, 20, 40, 40, 100, 200)
     # The slow kinds that are compared with a failure-free run.
     baseline_kinds: tuple[str, ...] = ()
-    # Some of these groups of kinds run after all faults and other jobs, one group at a time.
-    fault_free_groups: tuple[tuple[str, ...], ...] = ()
+    # Some of these groups run after all faults and other jobs, one group at a time.
+    fault_free_groups: tuple[JobGroup, ...] = ()
     # Workers get no --port.
     has_default_ports: bool = False
     # Each coordinator and worker has another locale, time zone and default charset.
@@ -69,7 +77,11 @@ CONFIGURATIONS = {
         slow_job_kinds=VARYING_JOB_KINDS + ("nan_bits",) * 2,
         slow_job_delays_millis=(10, 20, 40, 40, 100),
         baseline_kinds=("nan_bits",),
-        fault_free_groups=tuple((kind,) for kind in (*VARYING_JOB_KINDS, "nan_bits")),
+        fault_free_groups=tuple(
+            JobGroup((kind,), delay_millis)
+            for kind in (*VARYING_JOB_KINDS, "nan_bits")
+            for delay_millis in (20, 40, 40, 200)
+        ),
         has_default_ports=True,
         fault_names=("task_crash",),
     ),
@@ -79,8 +91,10 @@ CONFIGURATIONS = {
         + ("slow_pipe_sums",) * 2,
         slow_job_delays_millis=(10, 20, 40),
         baseline_kinds=("default_formats", "slow_pipe_sums"),
-        fault_free_groups=tuple(
-            ("default_formats", kind) for kind in STATE_CHANGING_JOB_KINDS
+        fault_free_groups=(
+            JobGroup(("default_formats", "changed_defaults"), 40),
+            JobGroup(("default_formats", "restored_defaults"), 40),
+            JobGroup(("default_formats", "reflected_defaults"), 200),
         ),
         has_default_ports=True,
         has_mixed_locales=True,
