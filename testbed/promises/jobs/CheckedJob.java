@@ -60,7 +60,7 @@ public final class CheckedJob implements Job {
                 kind.equals("wide")
                         ? pipeline.read(input, new SplitFormat())
                         : pipeline.readTsv(input, Row.class);
-        // Only operators that lead to an output run, so some kinds can omit the probe.
+        // Slow kinds omit this probe: each range of a divided task would log it again.
         Dataset<Row> rows = log.addProbe(source, "read");
         switch (kind) {
             case "ordered" -> defineOrdered(rows, log);
@@ -74,10 +74,10 @@ public final class CheckedJob implements Job {
             case "large_objects" -> defineLargeObjects(rows, log);
             case "wide" -> defineWide(rows, log);
             case "nan_bits" -> defineNanBits(source, log);
-            case "default_formats" -> DefaultFormats.defineJob(rows, log);
-            case "changed_defaults" -> ChangingDefaults.defineJob(rows, false, log);
-            case "restored_defaults" -> ChangingDefaults.defineJob(rows, true, log);
-            case "reflected_defaults" -> ReflectiveDefaults.defineJob(rows, log);
+            case "default_formats" -> DefaultFormats.defineJob(source, log);
+            case "changed_defaults" -> ChangingDefaults.defineJob(source, false, log);
+            case "restored_defaults" -> ChangingDefaults.defineJob(source, true, log);
+            case "reflected_defaults" -> ReflectiveDefaults.defineJob(source, log);
             case "shuffle_groups" -> ShuffleJobs.defineGroupingJob(source, log);
             case "shuffle_sums" -> ShuffleJobs.defineSummingJob(source, log);
             default -> throw new IllegalArgumentException("kind=" + kind + " is unknown");
