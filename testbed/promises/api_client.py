@@ -37,6 +37,10 @@ def summarize_report(report: Json) -> Json:
     if stages := report.get("stages"):
         summary["checkpoints"] = [stage.get("checkpoint_state", "") for stage in stages]
         summary["task_counts"] = [stage.get("task_count", 0) for stage in stages]
+        summary["run_count"] = sum(stage.get("run_count", 0) for stage in stages)
+        summary["striped_stage_count"] = sum(
+            bool(stage.get("stripe_count")) for stage in stages
+        )
     if report["state"] == "failed":
         summary["failure"] = json.dumps(report.get("failure"))[:3000]
     return summary

@@ -40,6 +40,8 @@ class Configuration:
     baseline_kinds: tuple[str, ...] = ()
     # Some of these groups run after all faults and other jobs, one group at a time.
     fault_free_groups: tuple[JobGroup, ...] = ()
+    # The fraction of jobs that have the policy adaptive-grid, which stripes every shuffle.
+    grid_fraction: float = 0
     # Workers get no --port.
     has_default_ports: bool = False
     # Each coordinator and worker has another locale, time zone and default charset.
@@ -77,6 +79,7 @@ CONFIGURATIONS = {
         slow_job_kinds=VARYING_JOB_KINDS + ("nan_bits",) * 2,
         slow_job_delays_millis=(10, 20, 40, 40, 100),
         baseline_kinds=("nan_bits",),
+        grid_fraction=0.4,
         fault_free_groups=tuple(
             JobGroup((kind,), delay_millis)
             for kind in (*VARYING_JOB_KINDS, "nan_bits")
@@ -105,6 +108,7 @@ CONFIGURATIONS = {
         slow_job_kinds=SHUFFLE_JOB_KINDS,
         slow_job_delays_millis=(20, 40, 40, 100),
         baseline_kinds=SHUFFLE_JOB_KINDS,
+        grid_fraction=0.8,
         has_default_ports=True,
         fault_names=(
             "worker_kill",

@@ -58,4 +58,6 @@ def choose_submission(
     if submission.kind == "wide":
         submission.delay_millis = 0
         submission.policy = generator.choice(WIDE_POLICIES)
+    if configuration.grid_fraction and generator.random() < configuration.grid_fraction:
+        submission.policy = "adaptive-grid"
     return submission
