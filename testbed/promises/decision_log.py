@@ -46,6 +46,14 @@ class Message:
     def get_message(self, number: int) -> "Message":
         return Message(self.get_bytes(number))
 
+    def get_varints(self, number: int) -> list[int]:
+        """Return a packed field of non-negative integers."""
+        packed, offset, values = self.get_bytes(number), 0, []
+        while offset < len(packed):
+            value, offset = read_varint(packed, offset)
+            values.append(value)
+        return values
+
     def get_ids(self, number: int) -> list[str]:
         """Return a packed fixed64 field as hexadecimal strings."""
         packed = self.get_bytes(number)
@@ -70,7 +78,11 @@ def decode_record(kind: str, body: Message) -> Json:
         case "submitted":
             return {"key": body.get_bytes(4).decode()}
         case "stage_completed":
-            return {"stage": body.integers[1], "digests": body.get_ids(2)}
+            return {
+                "stage": body.integers[1],
+                "digests": body.get_ids(2),
+                "task_indexes": body.get_varints(10),
+            }
         case "saved":
             return {"stage": body.integers[1], "object_ids": body.get_ids(2)}
         case "repaired" | "released":

@@ -239,6 +239,16 @@ class CheckTest(unittest.TestCase):
         self.decisions[1].records[0]["digests"].append("02")
         self.assert_violation("checkpoint_durability", "an object per partition")
 
+    def test_requires_an_object_for_each_run(self) -> None:
+        self.decisions[1].records[0] |= {
+            "digests": ["01", "02"],
+            "task_indexes": [0, 0],
+        }
+        self.decisions[2].records[0]["object_ids"].append("0d")
+        self.assert_violation("checkpoint_durability", "/0/0-0d was not stored")
+        self.events.append(create_request("PUT_OBJECT", f"{CHECKPOINT[:-2]}0d", 12))
+        self.assertEqual({}, find_violations(History(self.events)))
+
     def test_rejects_read_of_incomplete_checkpoint(self) -> None:
         self.restore.start = 12.5
         self.assert_violation("checkpoint_reads", "before its checkpoint was saved")

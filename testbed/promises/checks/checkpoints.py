@@ -12,11 +12,17 @@ from promises.checks.timeline import (
 )
 
 
-def list_object_paths(record: LoggedRecord) -> list[str]:
-    directory = f"{CHECKPOINT_PREFIX}{record.fields['job_id']}/{record.fields['stage']}"
+def list_object_paths(job: Job, record: LoggedRecord) -> list[str]:
+    """A task that has runs has one object for each, and all are named after the task."""
+    stage, object_ids = record.fields["stage"], record.fields["object_ids"]
+    completed = job.find_record("stage_completed", stage)
+    task_indexes = completed.fields.get("task_indexes") if completed else None
+    if not task_indexes or len(task_indexes) != len(object_ids):
+        task_indexes = range(len(object_ids))
+    directory = f"{CHECKPOINT_PREFIX}{record.fields['job_id']}/{stage}"
     return [
         f"{directory}/{index}-{object_id}"
-        for index, object_id in enumerate(record.fields["object_ids"])
+        for index, object_id in zip(task_indexes, object_ids, strict=True)
     ]
 
 
@@ -46,7 +52,7 @@ def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
     for job in timeline.jobs:
         for record in list_saved_records(job):
             stage = record.fields["stage"]
-            paths = list_object_paths(record)
+            paths = list_object_paths(job, record)
             completed = job.find_record("stage_completed", stage)
             if (
                 not completed
@@ -84,7 +90,7 @@ def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
             yield f"{request.path} was read at {request.start:.3f}, before its checkpoint was saved"
             continue
         is_repair = timeline.was_checkpoint_corrupted(job, stage)
-        if request.path not in list_object_paths(record) and not is_repair:
+        if request.path not in list_object_paths(job, record) and not is_repair:
             yield f"{job}: {request.path} was read, but its checkpoint does not list it"
         release_time = min(
             job.get_earliest_time("released", stage), job.get_earliest_time("ended")
@@ -113,7 +119,8 @@ def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
                 job.get_earliest_time("commit"),
             )
             deletion_time = min(
-                deletion_times.get(path, math.inf) for path in list_object_paths(record)
+                deletion_times.get(path, math.inf)
+                for path in list_object_paths(job, record)
             )
             if deletion_time < allowed_time and not timeline.was_checkpoint_corrupted(
                 job, stage
