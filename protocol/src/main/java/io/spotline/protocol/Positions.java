@@ -15,7 +15,10 @@ public final class Positions {
 
     public static final PositionRange WHOLE_TASK = createRange(0, END);
 
-    static final int KEY_POSITION_BITS = 32;
+    private static final int KEY_POSITION_BITS = 32;
+
+/** The positions of keys are below this. */
+public static final long KEY_POSITION_COUNT = 1L << KEY_POSITION_BITS;
 
     /** Why a stage runs undivided after the input digests of two ranges have differed. */
     public static final String INPUT_MISMATCH_REASON =
@@ -63,14 +66,11 @@ public final class Positions {
         return (hash ^ Long.MIN_VALUE) >>> (Long.SIZE - KEY_POSITION_BITS);
     }
 
-    /** Returns the middle of a range of key positions, as a fraction of all. */
-    public static double computeKeyFraction(long first, long end) {
-        return Math.scalb((double) first + (double) end, -1 - KEY_POSITION_BITS);
-    }
+    
 
     /** Returns the key positions of the buckets in {@code input}. */
     public static PositionRange computeKeyRange(InputRange input) {
-        long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();
+        long width = KEY_POSITION_COUNT / input.getBucketCount();
         return createRange(width * input.getFirstBucket(), width * input.getEndBucket());
     }
 
@@ -91,7 +91,7 @@ public final class Positions {
 
     /** Returns the part of {@code input} whose buckets can hold keys of {@code keyRange}. */
     public static InputRange restrictBuckets(InputRange input, PositionRange keyRange) {
-        long width = (1L << KEY_POSITION_BITS) / input.getBucketCount();
+        long width = KEY_POSITION_COUNT / input.getBucketCount();
         int endBucket =
                 Math.clamp(
                         Math.ceilDiv(keyRange.getEnd(), width),

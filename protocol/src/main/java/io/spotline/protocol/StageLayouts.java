@@ -70,7 +70,7 @@ public final class StageLayouts {
         // A task with little input can still be expensive, and a head divides it more finely.
         return stepCount < MIN_STEPS_PER_TASK
                 ? 0
-                : Long.highestOneBit((1L << Positions.KEY_POSITION_BITS) / (taskCount * stepCount));
+                : Long.highestOneBit(Positions.KEY_POSITION_COUNT / (taskCount * stepCount));
     }
 
     private static int chooseBucketCount(Stage stage, List<InputShape> inputs, int taskCount) {

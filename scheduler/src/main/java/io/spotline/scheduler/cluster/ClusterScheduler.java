@@ -24,7 +24,7 @@ import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.HangBreaker;
-import io.spotline.scheduler.dispatch.InitialDivider;
+import io.spotline.scheduler.dispatch.RangeAssigner;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
@@ -112,7 +112,7 @@ public final class ClusterScheduler implements Scheduler {
     private final HealthMonitor health;
     private final DeterminismVerifier verifier;
     private final TaskDispatcher dispatcher;
-    private final InitialDivider initialDivider;
+    private final RangeAssigner rangeAssigner;
     private final Speculator speculator;
     private final HangBreaker hangBreaker;
     private final Divisions divisions;
@@ -182,7 +182,7 @@ public final class ClusterScheduler implements Scheduler {
         verifier = new DeterminismVerifier(fleet, progress, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
-        initialDivider = new InitialDivider(fleet, leases, divisions);
+        rangeAssigner = new RangeAssigner(fleet, leases, divisions);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
         gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);
         splitter =
@@ -219,10 +219,7 @@ public final class ClusterScheduler implements Scheduler {
                         locations,
                         estimator,
                         accountant,
-                        placement,
-                        replicator,
-                        shardRepairer,
-                        checkpoints,
+                        placement, replicator, shardRepairer, divisions, checkpoints,
                         catalog,
                         failures,
                         health,
@@ -524,7 +521,7 @@ public final class ClusterScheduler implements Scheduler {
         attempts.updateBlockedAttempts();
         shardRepairer.repairGrids();
         locations.publishDeltas();
-        initialDivider.divideStages(runningJobs);
+        rangeAssigner.assignRanges(runningJobs);
         boolean hasBacklog = gapDispatcher.leaseGaps(runningJobs);
         hasBacklog |= dispatcher.dispatchTasks(runningJobs);
         splitter.requestSplits(runningJobs, hasBacklog);

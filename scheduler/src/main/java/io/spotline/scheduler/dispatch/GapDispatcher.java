@@ -1,5 +1,8 @@
 package io.spotline.scheduler.dispatch;
 
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.Positions;
+
 import io.spotline.scheduler.dispatch.SlotForecast.Slot;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.state.Division;
@@ -26,7 +29,10 @@ public final class GapDispatcher {
     /** A gap waits this much longer for a slot in its column. */
     private static final long MAX_COLUMN_DELAY_MICROS = 20_000;
 
-    private record TaskGap(Task task, Division.Gap gap) {}
+    /** Each part of a lost range reads whole buckets from every row. */
+private static final long MIN_PART_MICROS = 500_000;
+
+private record TaskGap(Task task, Division.Gap gap) {}
 
     private final Fleet fleet;
     private final LeaseManager leases;
@@ -72,13 +78,41 @@ public final class GapDispatcher {
                 fleet.getWorkersByLoad().stream().takeWhile(GapDispatcher::hasRoom).toList();
         Deque<Slot> slots =
                 new ArrayDeque<>(SlotForecast.listSlots(workers, outbox.getNowMicros()));
+        long spareCount = slots.stream().filter(slot -> slot.busyMicros() <= MAX_COLUMN_DELAY_MICROS).count() - gaps.size();
+        long remainingMicros = gaps.stream().mapToLong(entry -> entry.gap.estimatedMicros()).sum();
         for (TaskGap entry : gaps) {
-            if (!leaseInColumn(entry.task, entry.gap, slots)) {
-                leaseGap(entry.task, entry.gap, slots);
+            long maxPartCount = 1 + Math.max(0, spareCount) * entry.gap.estimatedMicros() / Math.max(1, remainingMicros);
+            List<Division.Gap> parts = divideGap(entry.task, entry.gap, maxPartCount);
+            spareCount -= parts.size() - 1;
+            remainingMicros -= entry.gap.estimatedMicros();
+            for (Division.Gap part : parts) {
+                if (!leaseInColumn(entry.task, part, slots)) {
+                    leaseGap(entry.task, part, slots);
+                }
             }
         }
         divisions.updateDivisions();
         return slots.isEmpty();
+    }
+
+    /** Idle slots share a lost range at once if each can read its own buckets from the relays. */
+    private static List<Division.Gap> divideGap(Task task, Division.Gap gap, long maxPartCount) {
+        long partCount = Math.min(maxPartCount, gap.estimatedMicros() / MIN_PART_MICROS);
+        if (partCount < 2 || !gap.extracts().isEmpty() || !task.stage.readsOnlyExtracts() || !task.stage.isDivisible() || task.stage.inputEdges.findInputGrid() == null) {
+            return List.of(gap);
+        }
+        PositionRange keys = task.clipKeyRange(gap.range());
+        long step = Positions.getStep(task.stage.layout);
+        List<Division.Gap> parts = new ArrayList<>();
+        long first = gap.range().getFirst();
+        for (long index = 1; index <= partCount; index++) {
+            long end = index == partCount ? gap.range().getEnd() : (keys.getFirst() + (keys.getEnd() - keys.getFirst()) * index / partCount) & -step;
+            if (end > Math.max(first, keys.getFirst())) {
+                parts.add(new Division.Gap(Positions.createRange(first, end), gap.estimatedMicros() / partCount, List.of()));
+                first = end;
+            }
+        }
+        return parts.isEmpty() ? List.of(gap) : parts;
     }
 
     /** Prefers a worker that has connections to the relays, and to the holder of the extracts. */
@@ -87,7 +121,8 @@ public final class GapDispatcher {
         if (grid == null || slots.isEmpty()) {
             return false;
         }
-        double keyFraction = task.estimateKeyFraction(gap.range());
+        PositionRange keys = task.clipKeyRange(gap.range());
+double keyFraction = (keys.getFirst() + keys.getEnd()) / 2.0 / Positions.KEY_POSITION_COUNT;
         long maxBusyMicros = slots.getFirst().busyMicros() + MAX_COLUMN_DELAY_MICROS;
         Slot choice = null;
         double minDistance = Double.MAX_VALUE;

@@ -1,5 +1,7 @@
 package io.spotline.scheduler.membership;
 
+import io.spotline.scheduler.progress.Divisions;
+
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
@@ -46,6 +48,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     private final CopyPlacement placement;
     private final Replicator replicator;
     private final ShardRepairer shardRepairer;
+private final Divisions divisions;
     private final CheckpointTransfers checkpoints;
     private final PartitionCatalog catalog;
     private final FailureHandler failures;
@@ -62,8 +65,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
             Accountant accountant,
             CopyPlacement placement,
             Replicator replicator,
-            ShardRepairer shardRepairer,
-            CheckpointTransfers checkpoints,
+            ShardRepairer shardRepairer, Divisions divisions, CheckpointTransfers checkpoints,
             PartitionCatalog catalog,
             FailureHandler failures,
             HealthMonitor health,
@@ -77,6 +79,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         this.placement = placement;
         this.replicator = replicator;
         this.shardRepairer = shardRepairer;
+this.divisions = divisions;
         this.checkpoints = checkpoints;
         this.catalog = catalog;
         this.failures = failures;
@@ -173,7 +176,8 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     /** Writes off all attempts and data of {@code worker} at once, and tells the readers. */
     private void detachWorker(WorkerState worker) {
 
-        List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
+        worker.attemptsById.values().forEach(divisions::offerLostRange);
+List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
         checkpoints.removeWorker(worker);
         shardRepairer.removeWorker(worker);
         replicator.withdrawSource(worker);

@@ -68,15 +68,11 @@ public final class Divisions {
         return division;
     }
 
-    /** Divides {@code task}, which has no attempt, at the ascending {@code positions}. */
-    public void divideAt(Task task, List<Long> positions) {
-        Division division = divideTask(task);
-        for (int index = 0; index < positions.size(); index++) {
-            long end =
-                    index + 1 < positions.size() ? positions.get(index + 1) : task.range.getEnd();
-            division.addOffer(
-                    new Division.Offer(
-                            Positions.createRange(positions.get(index), end), 0, List.of(), null));
+    /** Call before a lost {@code attempt} is removed. Its range keeps its estimated time. */
+    public void offerLostRange(Attempt attempt) {
+        long micros = attempt.forecast.isKnown() ? attempt.forecast.endMicros - attempt.progressMicros : attempt.forecast.estimatedMicros;
+        if (attempt.publishesRuns && attempt.task.stage.isDivisible() && micros > 0 && attempt.task.stage.inputEdges.findInputGrid() != null) {
+            divideTask(attempt.task).addOffer(new Division.Offer(attempt.range, micros, List.of(), null));
         }
     }
 

@@ -57,14 +57,14 @@ public final class Task {
         return stage.layout.getRunStep() > 0 && !partition.hasResult;
     }
 
-    /** Returns where the keys of {@code part} are in the key space, from 0 to 1. */
-    public double estimateKeyFraction(PositionRange part) {
+    /** Returns the positions of the keys that an attempt of {@code part} reads from a shuffle. */
+    public PositionRange clipKeyRange(PositionRange part) {
         PositionRange keys = stage.inputEdges.computeKeyRange(this);
-        return stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
-                ? Positions.computeKeyFraction(
-                        Math.max(keys.getFirst(), part.getFirst()),
-                        Math.min(keys.getEnd(), part.getEnd()))
-                : Positions.computeKeyFraction(keys.getFirst(), keys.getEnd());
+        if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY) {
+            return keys;
+        }
+        long first = Math.clamp(part.getFirst(), keys.getFirst(), keys.getEnd());
+        return Positions.createRange(first, Math.clamp(part.getEnd(), first, keys.getEnd()));
     }
 
     /** Returns the estimated part of the planned task that {@link #range} covers. */

@@ -122,7 +122,9 @@ public final class ShardRepairer {
                         || isInUse(stage)
                         || stage.checkpoint.state == CheckpointState.PENDING
                         || !stage.attempts.isEmpty();
-        return isRepaired && !stage.job.isEnding ? grid.countShards(stage.copies.targetCount) : 0;
+        // The parity for bursts waits for the last run, so that each holder sends it in one batch.
+        int copyCount = stage.isCompleted() ? stage.copies.targetCount : StageGrid.BASE_COPY_COUNT;
+        return isRepaired && !stage.job.isEnding ? grid.countShards(copyCount) : 0;
     }
 
     private static boolean isInUse(StageRun stage) {
