@@ -17,8 +17,8 @@ public final class Positions {
 
     private static final int KEY_POSITION_BITS = 32;
 
-/** The positions of keys are below this. */
-public static final long KEY_POSITION_COUNT = 1L << KEY_POSITION_BITS;
+    /** The positions of keys are below this. */
+    public static final long KEY_POSITION_COUNT = 1L << KEY_POSITION_BITS;
 
     /** Why a stage runs undivided after the input digests of two ranges have differed. */
     public static final String INPUT_MISMATCH_REASON =
@@ -65,8 +65,6 @@ public static final long KEY_POSITION_COUNT = 1L << KEY_POSITION_BITS;
     public static long computeKeyPosition(long hash) {
         return (hash ^ Long.MIN_VALUE) >>> (Long.SIZE - KEY_POSITION_BITS);
     }
-
-    
 
     /** Returns the key positions of the buckets in {@code input}. */
     public static PositionRange computeKeyRange(InputRange input) {

@@ -24,8 +24,8 @@ import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.HangBreaker;
-import io.spotline.scheduler.dispatch.RangeAssigner;
 import io.spotline.scheduler.dispatch.LeaseManager;
+import io.spotline.scheduler.dispatch.RangeAssigner;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
@@ -219,7 +219,11 @@ public final class ClusterScheduler implements Scheduler {
                         locations,
                         estimator,
                         accountant,
-                        placement, replicator, shardRepairer, divisions, checkpoints,
+                        placement,
+                        replicator,
+                        shardRepairer,
+                        divisions,
+                        checkpoints,
                         catalog,
                         failures,
                         health,

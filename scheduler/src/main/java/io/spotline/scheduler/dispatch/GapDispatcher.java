@@ -1,8 +1,7 @@
 package io.spotline.scheduler.dispatch;
 
-import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.Positions;
-
+import io.spotline.protocol.message.PositionRange;
 import io.spotline.scheduler.dispatch.SlotForecast.Slot;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.state.Division;
@@ -30,9 +29,9 @@ public final class GapDispatcher {
     private static final long MAX_COLUMN_DELAY_MICROS = 20_000;
 
     /** Each part of a lost range reads whole buckets from every row. */
-private static final long MIN_PART_MICROS = 500_000;
+    private static final long MIN_PART_MICROS = 500_000;
 
-private record TaskGap(Task task, Division.Gap gap) {}
+    private record TaskGap(Task task, Division.Gap gap) {}
 
     private final Fleet fleet;
     private final LeaseManager leases;
@@ -78,10 +77,16 @@ private record TaskGap(Task task, Division.Gap gap) {}
                 fleet.getWorkersByLoad().stream().takeWhile(GapDispatcher::hasRoom).toList();
         Deque<Slot> slots =
                 new ArrayDeque<>(SlotForecast.listSlots(workers, outbox.getNowMicros()));
-        long spareCount = slots.stream().filter(slot -> slot.busyMicros() <= MAX_COLUMN_DELAY_MICROS).count() - gaps.size();
+        long spareCount =
+                slots.stream().filter(slot -> slot.busyMicros() <= MAX_COLUMN_DELAY_MICROS).count()
+                        - gaps.size();
         long remainingMicros = gaps.stream().mapToLong(entry -> entry.gap.estimatedMicros()).sum();
         for (TaskGap entry : gaps) {
-            long maxPartCount = 1 + Math.max(0, spareCount) * entry.gap.estimatedMicros() / Math.max(1, remainingMicros);
+            long maxPartCount =
+                    1
+                            + Math.max(0, spareCount)
+                                    * entry.gap.estimatedMicros()
+                                    / Math.max(1, remainingMicros);
             List<Division.Gap> parts = divideGap(entry.task, entry.gap, maxPartCount);
             spareCount -= parts.size() - 1;
             remainingMicros -= entry.gap.estimatedMicros();
@@ -98,7 +103,11 @@ private record TaskGap(Task task, Division.Gap gap) {}
     /** Idle slots share a lost range at once if each can read its own buckets from the relays. */
     private static List<Division.Gap> divideGap(Task task, Division.Gap gap, long maxPartCount) {
         long partCount = Math.min(maxPartCount, gap.estimatedMicros() / MIN_PART_MICROS);
-        if (partCount < 2 || !gap.extracts().isEmpty() || !task.stage.readsOnlyExtracts() || !task.stage.isDivisible() || task.stage.inputEdges.findInputGrid() == null) {
+        if (partCount < 2
+                || !gap.extracts().isEmpty()
+                || !task.stage.readsOnlyExtracts()
+                || !task.stage.isDivisible()
+                || task.stage.inputEdges.findInputGrid() == null) {
             return List.of(gap);
         }
         PositionRange keys = task.clipKeyRange(gap.range());
@@ -106,9 +115,18 @@ private record TaskGap(Task task, Division.Gap gap) {}
         List<Division.Gap> parts = new ArrayList<>();
         long first = gap.range().getFirst();
         for (long index = 1; index <= partCount; index++) {
-            long end = index == partCount ? gap.range().getEnd() : (keys.getFirst() + (keys.getEnd() - keys.getFirst()) * index / partCount) & -step;
+            long end =
+                    index == partCount
+                            ? gap.range().getEnd()
+                            : (keys.getFirst()
+                                            + (keys.getEnd() - keys.getFirst()) * index / partCount)
+                                    & -step;
             if (end > Math.max(first, keys.getFirst())) {
-                parts.add(new Division.Gap(Positions.createRange(first, end), gap.estimatedMicros() / partCount, List.of()));
+                parts.add(
+                        new Division.Gap(
+                                Positions.createRange(first, end),
+                                gap.estimatedMicros() / partCount,
+                                List.of()));
                 first = end;
             }
         }
@@ -122,7 +140,7 @@ private record TaskGap(Task task, Division.Gap gap) {}
             return false;
         }
         PositionRange keys = task.clipKeyRange(gap.range());
-double keyFraction = (keys.getFirst() + keys.getEnd()) / 2.0 / Positions.KEY_POSITION_COUNT;
+        double keyFraction = (keys.getFirst() + keys.getEnd()) / 2.0 / Positions.KEY_POSITION_COUNT;
         long maxBusyMicros = slots.getFirst().busyMicros() + MAX_COLUMN_DELAY_MICROS;
         Slot choice = null;
         double minDistance = Double.MAX_VALUE;

@@ -1,22 +1,22 @@
 package io.spotline.scheduler.dispatch;
 
-import java.util.ArrayDeque;
-import io.spotline.scheduler.policy.CheckpointPolicy;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
-import io.spotline.scheduler.state.Division;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.scheduler.policy.CheckpointPolicy;
 import io.spotline.scheduler.progress.Divisions;
+import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
-import java.util.List;
-import java.util.Objects;
-import io.spotline.protocol.message.PositionRange;
-import io.spotline.protocol.Positions;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Starts a stage that reads stripes, and has few tasks per slot, with one interval of keys for each
@@ -50,14 +50,22 @@ public final class RangeAssigner {
             return;
         }
         // Other runnable stages would need the idle slots too.
-        List<StageRun> stages = jobs.getFirst().runnableStages.stream().filter(stage -> !stage.lineage.runnableRanks.isEmpty()).limit(2).toList();
-        if (stages.size() != 1 || !isUnstarted(stages.getFirst()) || !canDivide(stages.getFirst())) {
+        List<StageRun> stages =
+                jobs.getFirst().runnableStages.stream()
+                        .filter(stage -> !stage.lineage.runnableRanks.isEmpty())
+                        .limit(2)
+                        .toList();
+        if (stages.size() != 1
+                || !isUnstarted(stages.getFirst())
+                || !canDivide(stages.getFirst())) {
             return;
         }
         StageRun stage = stages.getFirst();
         List<WorkerState> slots = listIdleSlots(stage);
         if (stage.partitions.size() <= MAX_TASKS_PER_SLOT * slots.size()
-                && stage.inputEdges.estimateTaskBytes(stage.tasksByRank.getFirst()) * stage.partitions.size() <= MAX_INPUT_BYTES_PER_SLOT * slots.size()) {
+                && stage.inputEdges.estimateTaskBytes(stage.tasksByRank.getFirst())
+                                * stage.partitions.size()
+                        <= MAX_INPUT_BYTES_PER_SLOT * slots.size()) {
             StageRun input = Objects.requireNonNull(stage.inputEdges.findInputGrid()).stage;
             speeds.addSamples(input);
             leaseIntervals(stage, createIntervals(slots), input.results.computeMicros);
@@ -66,7 +74,9 @@ public final class RangeAssigner {
     }
 
     private static boolean isUnstarted(StageRun stage) {
-        return stage.attempts.isEmpty() && stage.results.count == 0 && stage.lineage.runnableRanks.cardinality() == stage.partitions.size();
+        return stage.attempts.isEmpty()
+                && stage.results.count == 0
+                && stage.lineage.runnableRanks.cardinality() == stage.partitions.size();
     }
 
     private static boolean canDivide(StageRun stage) {
@@ -83,19 +93,33 @@ public final class RangeAssigner {
     private List<WorkerState> listIdleSlots(StageRun stage) {
         return fleet.getWorkersByLoad().stream()
                 .filter(worker -> leases.acceptsStage(worker, stage))
-                .sorted(Comparator.<WorkerState>comparingDouble(worker -> worker.gridPosition.columnFraction()).thenComparingInt(worker -> worker.sequenceNumber))
-                .flatMap(worker -> Collections.nCopies(Math.max(0, worker.slotCount - worker.load), worker).stream())
+                .sorted(
+                        Comparator.<WorkerState>comparingDouble(
+                                        worker -> worker.gridPosition.columnFraction())
+                                .thenComparingInt(worker -> worker.sequenceNumber))
+                .flatMap(
+                        worker ->
+                                Collections.nCopies(
+                                        Math.max(0, worker.slotCount - worker.load), worker)
+                                        .stream())
                 .toList();
     }
 
     private Deque<Interval> createIntervals(List<WorkerState> slots) {
-        double positionsPerSpeed = Positions.KEY_POSITION_COUNT / slots.stream().mapToDouble(speeds::getSpeed).sum();
+        double positionsPerSpeed =
+                Positions.KEY_POSITION_COUNT / slots.stream().mapToDouble(speeds::getSpeed).sum();
         Deque<Interval> intervals = new ArrayDeque<>();
         double end = 0;
         for (WorkerState worker : slots) {
             double width = speeds.getSpeed(worker) * positionsPerSpeed;
             end += width;
-            intervals.add(new Interval(worker, intervals.size() + 1 < slots.size() ? (long) end : Positions.KEY_POSITION_COUNT, (long) (MIN_RANGE_FRACTION * width)));
+            intervals.add(
+                    new Interval(
+                            worker,
+                            intervals.size() + 1 < slots.size()
+                                    ? (long) end
+                                    : Positions.KEY_POSITION_COUNT,
+                            (long) (MIN_RANGE_FRACTION * width)));
         }
         return intervals;
     }
@@ -106,19 +130,29 @@ public final class RangeAssigner {
         for (Task task : stage.tasksByRank) {
             PositionRange keys = stage.inputEdges.computeKeyRange(task);
             for (long first = keys.getFirst(), end; first < keys.getEnd(); first = end) {
-                while (intervals.size() > 1 && intervals.element().end() <= first + Math.max(step / 2, intervals.element().tolerance())) {
+                while (intervals.size() > 1
+                        && intervals.element().end()
+                                <= first + Math.max(step / 2, intervals.element().tolerance())) {
                     intervals.remove();
                 }
                 Interval interval = intervals.element();
                 end = Math.max((first & -step) + step, (interval.end() + step / 2) & -step);
                 end = end + interval.tolerance() >= keys.getEnd() ? keys.getEnd() : end;
-                PositionRange range = Positions.createRange(first == keys.getFirst() ? 0 : first, end == keys.getEnd() ? Positions.END : end);
+                PositionRange range =
+                        Positions.createRange(
+                                first == keys.getFirst() ? 0 : first,
+                                end == keys.getEnd() ? Positions.END : end);
                 if (!range.equals(task.range)) {
                     divisions.divideTask(task);
                 }
-                double micros = (double) stageMicros * (double) (end - first) / Positions.KEY_POSITION_COUNT / speeds.getSpeed(interval.worker());
+                double micros =
+                        (double) stageMicros
+                                * (double) (end - first)
+                                / Positions.KEY_POSITION_COUNT
+                                / speeds.getSpeed(interval.worker());
                 // A range that the worker may not take remains a gap.
-                leases.tryLease(task, interval.worker(), new Division.Gap(range, (long) micros, List.of()));
+                leases.tryLease(
+                        task, interval.worker(), new Division.Gap(range, (long) micros, List.of()));
             }
         }
     }

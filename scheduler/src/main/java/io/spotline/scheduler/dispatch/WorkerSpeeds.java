@@ -1,12 +1,12 @@
 package io.spotline.scheduler.dispatch;
 
 import io.spotline.protocol.message.DivisionKind;
-import java.util.HashMap;
-import java.util.Map;
-import io.spotline.scheduler.state.Partition;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Estimates each worker's speed, relative to the fleet's, from the keys per second of its runs. */
 final class WorkerSpeeds {
@@ -38,7 +38,9 @@ final class WorkerSpeeds {
         return speedsByWorker.getOrDefault(worker, NEW_WORKER_SPEED);
     }
 
-    /** {@code stage} has just completed, so the first holder of nearly every file has computed it. */
+    /**
+     * {@code stage} has just completed, so the first holder of nearly every file has computed it.
+     */
     void addSamples(StageRun stage) {
         speedsByWorker.keySet().removeIf(worker -> !worker.isRegistered);
         if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY) {
@@ -51,12 +53,19 @@ final class WorkerSpeeds {
             long width = keys.getEnd() - keys.getFirst();
             fleetTotals.addFile(width, file.computeMicros);
             if (!file.holders.isEmpty()) {
-                totalsByWorker.computeIfAbsent(file.holders.getFirst(), _ -> new Totals()).addFile(width, file.computeMicros);
+                totalsByWorker
+                        .computeIfAbsent(file.holders.getFirst(), _ -> new Totals())
+                        .addFile(width, file.computeMicros);
             }
         }
-        totalsByWorker.forEach((worker, totals) -> speedsByWorker.merge(
-                worker,
-                Math.clamp(totals.computeRate() / fleetTotals.computeRate(), 1 / MAX_SAMPLE_RATIO, MAX_SAMPLE_RATIO),
-                (speed, sample) -> speed + SAMPLE_WEIGHT * (sample - speed)));
+        totalsByWorker.forEach(
+                (worker, totals) ->
+                        speedsByWorker.merge(
+                                worker,
+                                Math.clamp(
+                                        totals.computeRate() / fleetTotals.computeRate(),
+                                        1 / MAX_SAMPLE_RATIO,
+                                        MAX_SAMPLE_RATIO),
+                                (speed, sample) -> speed + SAMPLE_WEIGHT * (sample - speed)));
     }
 }

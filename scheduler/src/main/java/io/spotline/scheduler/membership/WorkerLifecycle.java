@@ -1,7 +1,5 @@
 package io.spotline.scheduler.membership;
 
-import io.spotline.scheduler.progress.Divisions;
-
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
@@ -11,6 +9,7 @@ import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.report.Accountant;
 import io.spotline.scheduler.state.Attempt;
@@ -48,7 +47,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     private final CopyPlacement placement;
     private final Replicator replicator;
     private final ShardRepairer shardRepairer;
-private final Divisions divisions;
+    private final Divisions divisions;
     private final CheckpointTransfers checkpoints;
     private final PartitionCatalog catalog;
     private final FailureHandler failures;
@@ -65,7 +64,9 @@ private final Divisions divisions;
             Accountant accountant,
             CopyPlacement placement,
             Replicator replicator,
-            ShardRepairer shardRepairer, Divisions divisions, CheckpointTransfers checkpoints,
+            ShardRepairer shardRepairer,
+            Divisions divisions,
+            CheckpointTransfers checkpoints,
             PartitionCatalog catalog,
             FailureHandler failures,
             HealthMonitor health,
@@ -79,7 +80,7 @@ private final Divisions divisions;
         this.placement = placement;
         this.replicator = replicator;
         this.shardRepairer = shardRepairer;
-this.divisions = divisions;
+        this.divisions = divisions;
         this.checkpoints = checkpoints;
         this.catalog = catalog;
         this.failures = failures;
@@ -177,7 +178,7 @@ this.divisions = divisions;
     private void detachWorker(WorkerState worker) {
 
         worker.attemptsById.values().forEach(divisions::offerLostRange);
-List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
+        List.copyOf(worker.attemptsById.values()).forEach(attempts::cancelAttempt);
         checkpoints.removeWorker(worker);
         shardRepairer.removeWorker(worker);
         replicator.withdrawSource(worker);

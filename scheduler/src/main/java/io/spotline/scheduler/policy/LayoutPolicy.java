@@ -38,7 +38,7 @@ public final class LayoutPolicy {
     private static final long MIN_RUN_INTERVAL_MICROS = 3_000_000;
 
     /** Bounds the runs of a stage, each of which is a row of every reader's table. */
-    private static final long RUN_INTERVAL_MICROS_PER_SLOT = 5000;
+    private static final long RUN_INTERVAL_MICROS_PER_SLOT = 7500;
 
     private record Estimate(double storedBytes, double rawBytes, double workSeconds) {}
 

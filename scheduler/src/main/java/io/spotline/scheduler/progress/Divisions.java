@@ -70,9 +70,16 @@ public final class Divisions {
 
     /** Call before a lost {@code attempt} is removed. Its range keeps its estimated time. */
     public void offerLostRange(Attempt attempt) {
-        long micros = attempt.forecast.isKnown() ? attempt.forecast.endMicros - attempt.progressMicros : attempt.forecast.estimatedMicros;
-        if (attempt.publishesRuns && attempt.task.stage.isDivisible() && micros > 0 && attempt.task.stage.inputEdges.findInputGrid() != null) {
-            divideTask(attempt.task).addOffer(new Division.Offer(attempt.range, micros, List.of(), null));
+        long micros =
+                attempt.forecast.isKnown()
+                        ? attempt.forecast.endMicros - attempt.progressMicros
+                        : attempt.forecast.estimatedMicros;
+        if (attempt.publishesRuns
+                && attempt.task.stage.isDivisible()
+                && micros > 0
+                && attempt.task.stage.inputEdges.findInputGrid() != null) {
+            divideTask(attempt.task)
+                    .addOffer(new Division.Offer(attempt.range, micros, List.of(), null));
         }
     }
 

@@ -275,9 +275,11 @@ public final class ShardRepairer {
         }
         Codeword codeword = decoding.codeword();
         endDecoding(decoding);
+        retryDeferredFiles();
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
-            retryDeferredFiles();
-        } else if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
+            return;
+        }
+        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID
                 || codeword.recordFailedDecoding() >= MAX_FAILED_DECODING_COUNT) {
             findFile(codeword).ifPresent(catalog::discardCodeword);
         } else {
