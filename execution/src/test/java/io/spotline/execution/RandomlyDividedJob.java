@@ -1,6 +1,5 @@
 package io.spotline.execution;
 
-import io.spotline.execution.partition.Compression;
 import io.spotline.execution.partition.PartitionFile;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.protocol.Positions;
@@ -9,14 +8,12 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -33,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Runs each task of a divisible stage as a head and several other attempts, with seeded random
  * ranges, piece boundaries and use of extracts.
  */
-public final class RandomlyDividedJob implements LoadedJob {
+public class RandomlyDividedJob implements LoadedJob {
     private final LoadedJob job;
     private final long seed;
     private final AtomicInteger pieceCount = new AtomicInteger();
@@ -134,8 +131,7 @@ public final class RandomlyDividedJob implements LoadedJob {
         return index.sliceBuckets(content, 0, index.getBucketCount());
     }
 
-    private final class Attempt implements TaskEnvironment, RangeEnvironment {
-        final TaskEnvironment environment;
+    private final class Attempt extends ForwardingEnvironment implements RangeEnvironment {
         final Path outputFile;
         final PositionGate gate;
         final List<StoredPiece> pieces;
@@ -147,7 +143,7 @@ public final class RandomlyDividedJob implements LoadedJob {
                 Path outputFile,
                 TaskSpec spec,
                 List<StoredPiece> pieces) {
-            this.environment = environment;
+            super(environment);
             this.outputFile = outputFile;
             this.pieces = pieces;
             gate = new PositionGate(spec);
@@ -195,42 +191,19 @@ public final class RandomlyDividedJob implements LoadedJob {
         public List<MemorySegment> getInputSegments(int inputIndex) {
             return extracts.containsKey(inputIndex)
                     ? List.of(extracts.get(inputIndex))
-                    : environment.getInputSegments(inputIndex);
+                    : super.getInputSegments(inputIndex);
         }
 
         @Override
-        public InputStream openSource(InputSplit split, long offset) throws IOException {
-            return environment.openSource(split, offset);
-        }
-
-        @Override
-        public long getMemoryBudgetBytes() {
-            return environment.getMemoryBudgetBytes();
-        }
-
-        @Override
-        public Path getScratchDirectory() throws IOException {
-            return environment.getScratchDirectory();
-        }
-
-        @Override
-        public Path getSharedScratchDirectory() throws IOException {
-            return environment.getSharedScratchDirectory();
+        public int[] getSegmentTaskIndexes(int inputIndex) {
+            return extracts.containsKey(inputIndex)
+                    ? null
+                    : super.getSegmentTaskIndexes(inputIndex);
         }
 
         @Override
         public Path getOutputFile() {
             return outputFile;
-        }
-
-        @Override
-        public Compression getCompression() {
-            return environment.getCompression();
-        }
-
-        @Override
-        public boolean isCancelled() {
-            return environment.isCancelled();
         }
     }
 

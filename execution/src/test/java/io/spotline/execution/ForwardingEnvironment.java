@@ -1,0 +1,63 @@
+package io.spotline.execution;
+
+import io.spotline.execution.partition.Compression;
+import io.spotline.protocol.message.InputSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The base of an environment that replaces some methods of another. */
+abstract class ForwardingEnvironment implements TaskEnvironment {
+    private final TaskEnvironment environment;
+
+    ForwardingEnvironment(TaskEnvironment environment) {
+        this.environment = environment;
+    }
+
+    @Override
+    public List<MemorySegment> getInputSegments(int inputIndex) {
+        return environment.getInputSegments(inputIndex);
+    }
+
+    @Override
+    public int[] getSegmentTaskIndexes(int inputIndex) {
+        return environment.getSegmentTaskIndexes(inputIndex);
+    }
+
+    @Override
+    public InputStream openSource(InputSplit split, long offset) throws IOException {
+        return environment.openSource(split, offset);
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return environment.getMemoryBudgetBytes();
+    }
+
+    @Override
+    public Path getScratchDirectory() throws IOException {
+        return environment.getScratchDirectory();
+    }
+
+    @Override
+    public Path getSharedScratchDirectory() throws IOException {
+        return environment.getSharedScratchDirectory();
+    }
+
+    @Override
+    public Path getOutputFile() {
+        return environment.getOutputFile();
+    }
+
+    @Override
+    public Compression getCompression() {
+        return environment.getCompression();
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return environment.isCancelled();
+    }
+}
