@@ -121,10 +121,12 @@ public final class Accountant {
         // The per-stage counts that no other record holds.
         for (StageRun stage : job.stages) {
             if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
-                    || stage.counters.storeWaitFraction > 0) {
+                    || stage.counters.storeWaitFraction > 0
+                    || stage.copies.stripeCount > 0) {
                 summary.addStagesBuilder()
                         .setStageIndex(stage.index)
                         .setStoreWaitShare(stage.counters.storeWaitFraction)
+                        .setStripeCount(stage.copies.stripeCount)
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount);
             }

@@ -205,7 +205,9 @@ public final class JobRun {
         inheritedBillingMicros = timeMicros;
         reportedComputeSeconds = record.getComputeSeconds();
         for (StageReport report : record.getStagesList()) {
-            stages.get(report.getStageIndex()).counters.inheritReport(report);
+            StageRun stage = stages.get(report.getStageIndex());
+            stage.counters.inheritReport(report);
+            stage.copies.stripeCount = report.getStripeCount();
         }
     }
 
