@@ -179,7 +179,7 @@ public final class ClusterScheduler implements Scheduler {
 
         health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
         FailureHandler failures = new FailureHandler(fleet, progress, health, outbox);
-        verifier = new DeterminismVerifier(fleet, progress, outbox);
+        verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
         rangeAssigner = new RangeAssigner(fleet, leases, divisions);
@@ -390,6 +390,7 @@ public final class ClusterScheduler implements Scheduler {
             }
             case STAGE_COMPLETED -> {
                 progress.applyCompletion(job, record.getStageCompleted(), record.getTimeMicros());
+                verifier.completeSample(job.stages.get(record.getStageCompleted().getStageIndex()));
                 planner.requestEvaluation();
             }
             case CHECKPOINT_SAVED -> {

@@ -4,15 +4,20 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -24,28 +29,43 @@ public final class DeterminismVerifier {
 
     private record FirstRun(WorkerState worker, TaskSucceeded result) {}
 
+    /** The tasks of one stage that run twice, because of the operator at {@code operatorIndex}. */
+    private record Sample(int operatorIndex, Set<Task> tasks) {}
+
     private final Map<Task, FirstRun> firstRunsByTask = new HashMap<>();
-    private final Map<StageRun, Integer> sampledTaskCounts = new HashMap<>();
+    private final Map<StageRun, Sample> samplesByStage = new HashMap<>();
     private final Fleet fleet;
     private final JobProgress progress;
+    private final PartitionCatalog catalog;
     private final Outbox outbox;
 
-    public DeterminismVerifier(Fleet fleet, JobProgress progress, Outbox outbox) {
+    public DeterminismVerifier(
+            Fleet fleet, JobProgress progress, PartitionCatalog catalog, Outbox outbox) {
+        this.catalog = catalog;
         this.fleet = fleet;
         this.progress = progress;
         this.outbox = outbox;
     }
 
+    /** Call with each result of {@code stage}, including runs and pieces. */
+    public void observeResult(StageRun stage, PartitionInfo result) {
+        if (result.hasUnverifiedOperatorIndex()
+                && !stage.job.submission.getDefinition().getVerifyDeterminism()) {
+            samplesByStage.computeIfAbsent(
+                    stage, _ -> new Sample(result.getUnverifiedOperatorIndex(), new HashSet<>()));
+        }
+    }
+
     /** Returns whether the result can be accepted. Otherwise the task runs again, or has failed. */
     public boolean verifyResult(Task task, WorkerState worker, TaskSucceeded result) {
         JobRun job = task.stage.job;
-        if (task.partition.hasResult) {
+        if (task.partition.hasResult && !hasFirstRun(task)) {
             return true;
         }
         FirstRun first = firstRunsByTask.remove(task);
         if (first == null) {
             if (!job.submission.getDefinition().getVerifyDeterminism()
-                    && !trySampleTask(task, result.getPartition())) {
+                    && !trySampleTask(task, result.getPartition().getRecordCount())) {
                 return true;
             }
             firstRunsByTask.put(task, new FirstRun(worker, result));
@@ -77,22 +97,55 @@ public final class DeterminismVerifier {
         return false;
     }
 
-    private boolean trySampleTask(Task task, PartitionInfo partition) {
-        if (!partition.hasUnverifiedOperatorIndex()
-                || partition.getRecordCount() == 0
+    private boolean trySampleTask(Task task, long recordCount) {
+        Sample sample = samplesByStage.get(task.stage);
+        if (sample == null
+                || recordCount == 0
                 || fleet.getWorkersByLoad().size() < 2
-                || sampledTaskCounts.getOrDefault(task.stage, 0) == SAMPLED_TASK_COUNT) {
+                || sample.tasks.size() == SAMPLED_TASK_COUNT
+                || !sample.tasks.add(task)) {
             return false;
         }
-        sampledTaskCounts.merge(task.stage, 1, Integer::sum);
         outbox.logMessage(
                 task.stage.job.id,
                 "%s runs twice, because operator '%s' holds a value that could not be compared with the submission"
-                        .formatted(
-                                task,
-                                task.stage.plan.getOperatorNames(
-                                        partition.getUnverifiedOperatorIndex())));
+                        .formatted(task, task.stage.plan.getOperatorNames(sample.operatorIndex)));
         return true;
+    }
+
+    /**
+     * Completes the sample of {@code stage} by deleting files, whose rebuilds its consumers then
+     * wait for. Two executions of a task end their runs at different positions, and only a rebuild
+     * repeats the range of one.
+     */
+    public void completeSample(StageRun stage) {
+        Sample sample = samplesByStage.get(stage);
+        if (sample == null || stage.isSink()) {
+            return;
+        }
+        // The second execution of these tasks has ended in runs.
+        sample.tasks.removeIf(task -> firstRunsByTask.remove(task) != null);
+        List<Partition> candidates =
+                stage.partitions.stream()
+                        .filter(partition -> !partition.holders.isEmpty())
+                        .sorted(Comparator.comparingLong(partition -> -partition.recordCount))
+                        .toList();
+        for (Partition partition : candidates) {
+            if (trySampleTask(partition.task, partition.recordCount)) {
+                TaskSucceeded.Builder result = TaskSucceeded.newBuilder();
+                result.getPartitionBuilder()
+                        .setDigest(partition.digest)
+                        .setUnverifiedOperatorIndex(sample.operatorIndex);
+                firstRunsByTask.put(
+                        partition.task, new FirstRun(partition.holders.getFirst(), result.build()));
+                catalog.deleteFile(partition);
+            }
+        }
+    }
+
+    /** Returns whether a copy of {@code partition} would cancel the rebuild that verifies it. */
+    public boolean isAwaitingRebuild(Partition partition) {
+        return partition.hasResult && !partition.isAvailable() && hasFirstRun(partition.task);
     }
 
     private static int findDifferentOperatorIndex(
@@ -125,6 +178,6 @@ public final class DeterminismVerifier {
 
     public void removeJob(JobRun job) {
         firstRunsByTask.keySet().removeIf(task -> task.stage.job == job);
-        sampledTaskCounts.keySet().removeIf(stage -> stage.job == job);
+        samplesByStage.keySet().removeIf(stage -> stage.job == job);
     }
 }

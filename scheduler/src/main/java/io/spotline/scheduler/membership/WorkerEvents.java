@@ -106,6 +106,7 @@ public final class WorkerEvents {
             if (partition == null) {
                 continue;
             }
+            verifier.observeResult(partition.stage, info);
             if (partition.stage.isPiece(info.getKey())) {
                 divisions.acceptPiece(partition.task, info, worker);
                 continue;
@@ -227,6 +228,7 @@ public final class WorkerEvents {
             return;
         }
         StageRun stage = partition.stage;
+        verifier.observeResult(stage, result.getPartition());
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
         if (stage.isPiece(result.getPartition().getKey())) {
             if (attempt != null) {
@@ -302,7 +304,12 @@ public final class WorkerEvents {
         if (result.getKind() != TransferKind.TRANSFER_KIND_RESTORE) {
             addCopiedBytes(job, info.getStoredBytes());
         }
-        if (partition != null) {
+        if (partition != null
+                && result.getKind() == TransferKind.TRANSFER_KIND_COPY
+                && !partition.stage.isPiece(info.getKey())
+                && verifier.isAwaitingRebuild(partition)) {
+            outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+        } else if (partition != null) {
             acceptFile(partition, info, worker);
         }
     }

@@ -268,8 +268,10 @@ public final class Divisions {
             return;
         }
         task.stage.results.withdrawRuns(task);
+        // Runs are of no use once a duplicate has given the task a digest, even if its file is
+        // lost.
         List.copyOf(division.getPieces()).stream()
-                .filter(piece -> !piece.isAvailable())
+                .filter(piece -> !piece.isAvailable() || (piece.isRun() && !task.publishesRuns()))
                 .forEach(piece -> discardPiece(piece, true));
         task.attempts.stream()
                 .filter(attempt -> !attempt.hasFetchedInputs)
@@ -337,7 +339,7 @@ public final class Divisions {
         Division division = piece.task.division;
         if (division != null && piece.isCurrent()) {
             division.removePiece(piece);
-            catalog.deletePiece(piece);
+            catalog.deleteFile(piece);
             JobRun job = piece.stage.job;
             job.addPieceMicros(-piece.computeMicros);
             job.addRecomputedMicros(isWasted ? piece.computeMicros : 0);

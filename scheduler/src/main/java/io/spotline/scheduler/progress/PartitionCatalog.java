@@ -130,9 +130,10 @@ public final class PartitionCatalog {
         removeHolder(partition, worker);
     }
 
-    void deletePiece(Piece piece) {
-        shards.discardCodeword(piece);
-        piece.holders.forEach(holder -> deleteCopy(piece, holder));
+    /** Deletes all copies of {@code file}, and forgets its shards. */
+    public void deleteFile(Partition file) {
+        shards.discardCodeword(file);
+        file.holders.forEach(holder -> deleteCopy(file, holder));
     }
 
     /** Gives the holders and the shards of {@code run} to {@code partition}, which replaces it. */

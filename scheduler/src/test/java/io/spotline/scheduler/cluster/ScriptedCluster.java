@@ -18,6 +18,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
@@ -65,6 +66,7 @@ final class ScriptedCluster {
     final List<SplitRequest> splitRequests = new ArrayList<>();
     final List<AttemptPieces> attemptPieces = new ArrayList<>();
     DivisionKind division = DivisionKind.DIVISION_KIND_NONE;
+    RunBoundaries runBoundaries = RunBoundaries.RUN_BOUNDARIES_NONE;
     final Map<Long, List<LeaderMessage>> messagesByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
@@ -146,6 +148,7 @@ final class ScriptedCluster {
                             .setFixedTaskCount(taskCount);
             stage.setOutputKind(index == stageCount - 1 ? OutputKind.OUTPUT_KIND_SINK : outputKind);
             if (index == 0) {
+                stage.setRunBoundaries(runBoundaries);
                 stage.getSourceBuilder()
                         .addAllTasks(
                                 Collections.nCopies(taskCount, SourceTask.getDefaultInstance()));
@@ -193,10 +196,11 @@ final class ScriptedCluster {
         return lease;
     }
 
-    void reportEvent(long workerId, WorkerEvent.Builder event) {
-        deliverEvent(
-                new SchedulerEvent.WorkerReported(
-                        workerId, WorkerReport.newBuilder().addEvents(event).build()));
+    /** Delivers {@code events} in one report, so that no scheduling pass separates them. */
+    void reportEvent(long workerId, WorkerEvent.Builder... events) {
+        WorkerReport.Builder report = WorkerReport.newBuilder();
+        List.of(events).forEach(report::addEvents);
+        deliverEvent(new SchedulerEvent.WorkerReported(workerId, report.build()));
     }
 
     void startTask(Lease lease) {
