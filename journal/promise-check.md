@@ -318,3 +318,28 @@ Each of the 24 varying jobs once on 0.2.0, without faults (measured). All comple
 
 At `9a20082`, each of the 21 checks detected its mutant with the first seed, after that of `output_visibility` was repaired. It had stopped matching
 its source unnoticed, like three before it, so a unit test now requires exactly one match for each.
+At `3726ab9` all 21 were detected again: `cancellations` with the second seed, `checkpoint_reads` with the third, and the others with the first.
+
+### Runs on the fixes
+
+Three at a time with 25 s of faults, at load averages of 30 to 140 on 32 cores (measured). Seeds 3301, 11341 and 11505 passed at `bd0758d`; a hash of
+the first 12 jobs and the fault kinds of every seed below 12000 equals that of `9a20082`'s checker. The jobs of seeds from 12000 changed between the rows.
+
+| Build | Seeds | Passed | Violations | Errors of the checker |
+| --- | --- | --- | --- | --- |
+| `e26fe42` | 12001 to 12003, 13001 to 13006, 14001 to 14003 | 12 of 12 | | |
+| `bd0758d` | 13007 | 0 of 1 | 34 | |
+| `cce79ef` | 12011 to 12014, 13011 to 13014, 14011 to 14014 | 10 of 12 | 35, twice | |
+| `0a35c0e` | 15 from 4701 to 14019 | 14 of 15 | | 13019 |
+| `3726ab9` | 13019, 13021, 14021, 14022 | 3 of 4 | 35 | |
+| `ebb9931`, with runs and stripes | 12031 to 12033, 14031 to 14036 | 4 of 9 | | Five |
+| `ebb9931` | The four of those five from 14031, with the corrected checks | 4 of 4 | | |
+
+| # | Violation | Cause | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 34 | One broken worker failed a job 0.1 s after the others were killed. | The 15 s of waiting for replacements start at the task's first failure, not at the loss. | 13007 | Open |
+| 35 | **A completed output had about 1,000 of 9,000 rows in another job's locale**, without any fault. | That job changed the locale by reflection. The JVM's settings are compared when a task ends, but not before a piece is stored. With 5 ms per row, 3 of 4 jobs were wrong, and 0 of 8 in a build that also compares there. | 13011, 13012, 13021 | Open |
+
+- In seed 13007 the fault also repeated at once, and had left the broken worker alone for 17 s. That was not intended, and it now pauses for 4 to 6 s.
+- In seed 13019 a probe was ahead of a divided function, so each range logged it again, which `failover` took for a repeated task. The probe is gone.
+- The checks of checkpoints expected one object per task. They now take the names of runs' objects from the stage's record, and require each.
