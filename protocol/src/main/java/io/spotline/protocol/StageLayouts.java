@@ -17,8 +17,11 @@ public final class StageLayouts {
     /** A completed input stage, with sums over its partitions. A bucket can occur repeatedly. */
     public record InputShape(StageLayout layout, long rawBytes, List<HeavyBucket> heavyBuckets) {}
 
-    /** A task's range of buckets, and its index among the tasks of that range. */
-    private record RangePart(int rangeIndex, int partIndex, int partCount) {}
+    /**
+     * A task's range of buckets, its index among the tasks of that range, and the input that they
+     * divide.
+     */
+    private record RangePart(int rangeIndex, int partIndex, int partCount, int inputIndex) {}
 
     /** The assumed size of a lookup's rows for one request, relative to the request. */
     private static final int RESPONSE_SIZE_FACTOR = 64;
@@ -104,7 +107,8 @@ public final class StageLayouts {
                 maxNarrowPartitionCount =
                         Math.max(maxNarrowPartitionCount, input.layout().getTaskCount());
             }
-            if (kind == InputKind.INPUT_KIND_NARROW || kind == InputKind.INPUT_KIND_SHUFFLE) {
+            if ((kind == InputKind.INPUT_KIND_NARROW || kind == InputKind.INPUT_KIND_SHUFFLE)
+                    && ConditionalStages.isRead(stage.getInputs(index), input)) {
                 rawBytes += input.rawBytes();
             }
         }
@@ -123,25 +127,27 @@ public final class StageLayouts {
     }
 
     /**
-     * Divides each range whose heavy buckets of input 0 hold at least twice the mean size of a
-     * range. Each of its tasks also reads the other inputs, so it gets at least as many bytes of
-     * input 0 as their heavy buckets hold.
+     * Divides each range whose heavy buckets of a divisible input hold at least twice the mean size
+     * of a range. Each of its tasks also reads the other inputs, so it gets at least as many bytes
+     * of the divided input as their heavy buckets hold. At most one input can meet that condition.
      */
     private static List<DividedRange> divideRanges(
             Stage stage, List<InputShape> inputs, int rangeCount) {
         int minBucketCount = findMinBucketCount(stage, inputs);
-        long[] divisibleBytes = new long[rangeCount];
-        long[] repeatedBytes = new long[rangeCount];
+        long[][] divisibleBytes = new long[stage.getDivisibleRightInput() ? 2 : 1][rangeCount];
+        long[] heavyBytes = new long[rangeCount];
         long rawBytes = 0;
         for (int index = 0; index < inputs.size(); index++) {
             if (stage.getInputs(index).getKind() == InputKind.INPUT_KIND_SHUFFLE) {
                 InputShape input = inputs.get(index);
                 int scale = input.layout().getBucketCount() / minBucketCount;
-                long[] bytesByRange = index == 0 ? divisibleBytes : repeatedBytes;
                 for (HeavyBucket bucket : input.heavyBuckets()) {
                     int unitIndex = bucket.getBucketIndex() / scale;
-                    bytesByRange[findRangeIndex(minBucketCount, rangeCount, unitIndex)] +=
-                            bucket.getRawBytes();
+                    int rangeIndex = findRangeIndex(minBucketCount, rangeCount, unitIndex);
+                    heavyBytes[rangeIndex] += bucket.getRawBytes();
+                    if (index < divisibleBytes.length) {
+                        divisibleBytes[index][rangeIndex] += bucket.getRawBytes();
+                    }
                 }
                 rawBytes += input.rawBytes();
             }
@@ -149,18 +155,19 @@ public final class StageLayouts {
         long meanBytes = Math.max(1, Math.ceilDiv(rawBytes, rangeCount));
         List<DividedRange> ranges = new ArrayList<>();
         for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
-            long taskBytes = Math.max(meanBytes, repeatedBytes[rangeIndex]);
-            int taskCount =
-                    (int)
-                            Math.min(
-                                    divisibleBytes[rangeIndex] / taskBytes,
-                                    inputs.getFirst().layout().getTaskCount());
-            if (taskCount > 1) {
-                ranges.add(
-                        DividedRange.newBuilder()
-                                .setRangeIndex(rangeIndex)
-                                .setTaskCount(taskCount)
-                                .build());
+            for (int index = 0; index < divisibleBytes.length; index++) {
+                long dividedBytes = divisibleBytes[index][rangeIndex];
+                long taskBytes = Math.max(meanBytes, heavyBytes[rangeIndex] - dividedBytes);
+                int partitionCount = inputs.get(index).layout().getTaskCount();
+                int taskCount = (int) Math.min(dividedBytes / taskBytes, partitionCount);
+                if (taskCount > 1) {
+                    ranges.add(
+                            DividedRange.newBuilder()
+                                    .setRangeIndex(rangeIndex)
+                                    .setTaskCount(taskCount)
+                                    .setInputIndex(index)
+                                    .build());
+                }
             }
         }
         return ranges;
@@ -182,11 +189,15 @@ public final class StageLayouts {
                 break;
             }
             if (partIndex < range.getTaskCount()) {
-                return new RangePart(range.getRangeIndex(), partIndex, range.getTaskCount());
+                return new RangePart(
+                        range.getRangeIndex(),
+                        partIndex,
+                        range.getTaskCount(),
+                        range.getInputIndex());
             }
             rangeIndex -= range.getTaskCount() - 1;
         }
-        return new RangePart(rangeIndex, 0, 1);
+        return new RangePart(rangeIndex, 0, 1, 0);
     }
 
     /** Returns the ranges that task {@code partitionIndex} of {@code layout} reads. */
@@ -228,7 +239,7 @@ public final class StageLayouts {
                             scale
                                     * computeBoundary(
                                             minBucketCount, rangeCount, part.rangeIndex() + 1));
-                    if (index == 0) {
+                    if (index == part.inputIndex()) {
                         range.setFirstPartition(
                                 computeBoundary(
                                         partitionCount, part.partCount(), part.partIndex()));

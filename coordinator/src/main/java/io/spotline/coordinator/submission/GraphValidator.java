@@ -93,6 +93,11 @@ final class GraphValidator {
                                 && stage.getInputs(0).getKind() == InputKind.INPUT_KIND_SHUFFLE),
                 "it has divisible_ranges, but input 0 is not a shuffle");
         checkRule(
+                !stage.getDivisibleRightInput()
+                        || (stage.getInputsCount() > 1
+                                && stage.getInputs(1).getKind() == InputKind.INPUT_KIND_SHUFFLE),
+                "it has divisible_right_input, but input 1 is not a shuffle");
+        checkRule(
                 stage.getLookupStep() == LookupStep.LOOKUP_STEP_NONE
                         || ConditionalStages.isConditional(stage),
                 "it has a lookup_step, but is not conditional");

@@ -11,8 +11,10 @@ import io.spotline.execution.codec.Copiers;
 import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,23 +23,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Aggregation<K, T, P, R> {
     final KeyDefinition<K, T> key;
-    final Class<P> partialType;
+    final Supplier<UnaryOperator<P>> getPartialCopier;
     final Supplier<Codec<P>> getPartialCodec;
     // Null if the records are the partial values.
     private final @Nullable Function<? super T, ? extends P> createPartial;
-    private final Fold<P, ?> fold;
+    final Fold<P, ?> fold;
     // Null if the partial values are the results.
     private final @Nullable BiFunction<? super K, ? super P, ? extends R> createResult;
 
     private Aggregation(
             KeyDefinition<K, T> key,
-            Class<P> partialType,
+            Supplier<UnaryOperator<P>> getPartialCopier,
             Supplier<Codec<P>> getPartialCodec,
             @Nullable Function<? super T, ? extends P> createPartial,
             Fold<P, ?> fold,
             @Nullable BiFunction<? super K, ? super P, ? extends R> createResult) {
         this.key = key;
-        this.partialType = partialType;
+        this.getPartialCopier = getPartialCopier;
         this.getPartialCodec = getPartialCodec;
         this.createPartial = createPartial;
         this.fold = fold;
@@ -52,7 +54,7 @@ public final class Aggregation<K, T, P, R> {
             BiFunction<? super K, ? super A, ? extends R> createResult) {
         return new Aggregation<>(
                 key,
-                accumulatorType,
+                () -> Copiers.getCopier(accumulatorType),
                 () -> Codecs.getCodec(accumulatorType),
                 createAccumulator,
                 new Fold.Merge<>(merge),
@@ -80,7 +82,12 @@ public final class Aggregation<K, T, P, R> {
                                 writer.writeVarint(Math.toIntExact(count)),
                         (ByteReader reader) -> (long) reader.readVarint());
         return new Aggregation<>(
-                key, Long.class, () -> codec, _ -> 1L, new Fold.Merge<>(Long::sum), createResult);
+                key,
+                UnaryOperator::identity,
+                () -> codec,
+                _ -> 1L,
+                new Fold.Merge<>(Long::sum),
+                createResult);
     }
 
     /** The records are their own keys, so the partial values are empty. */
@@ -88,17 +95,37 @@ public final class Aggregation<K, T, P, R> {
         Codec<Boolean> codec = Codecs.<Boolean>composeCodec((_, _) -> {}, _ -> true);
         return new Aggregation<>(
                 key,
-                Boolean.class,
+                UnaryOperator::identity,
                 () -> codec,
                 _ -> true,
                 new Fold.Merge<>((first, _) -> first),
                 (record, _) -> record);
     }
 
+    /** {@code createPartial} returns values that nothing else refers to, so none is copied. */
+    static <K, T, P> Aggregation<K, T, P, P> defineOwnedPartials(
+            KeyDefinition<K, T> key,
+            Codec<P> codec,
+            Function<T, P> createPartial,
+            BinaryOperator<P> merge) {
+        return new Aggregation<>(
+                key,
+                UnaryOperator::identity,
+                () -> codec,
+                createPartial,
+                new Fold.Merge<>(merge),
+                null);
+    }
+
     private static <K, T> Aggregation<K, T, T, T> defineRecordFold(
             KeyDefinition<K, T> key, Fold<T, ?> fold) {
         return new Aggregation<>(
-                key, key.recordType(), () -> Codecs.getCodec(key.recordType()), null, fold, null);
+                key,
+                () -> Copiers.getCopier(key.recordType()),
+                () -> Codecs.getCodec(key.recordType()),
+                null,
+                fold,
+                null);
     }
 
     /** Returns the map side, which shuffles partial values; merge failures get {@code name}. */
@@ -118,7 +145,7 @@ public final class Aggregation<K, T, P, R> {
                         KeyedInput.openInput(context, 0, key),
                         createPartial == null
                                 ? null
-                                : createPartial.andThen(Copiers.getCopier(partialType)),
+                                : createPartial.andThen(getPartialCopier.get()),
                         fold,
                         output);
             }
@@ -135,12 +162,21 @@ public final class Aggregation<K, T, P, R> {
         return function == null ? (P) value : requireRecord(function.apply(value));
     }
 
-    @SuppressWarnings("unchecked") // Without createResult, P is R.
     private <V, A> void foldInput(
             OperatorContext context,
             KeyedInput<K, V> input,
             @Nullable Function<? super V, ? extends P> convert,
             Fold<P, A> fold,
+            Operator<R> output) {
+        emitResults(context, input, partials -> foldGroup(input, convert, fold, partials), output);
+    }
+
+    /** For each key of {@code input}, emits the results of the values from {@code foldGroup}. */
+    @SuppressWarnings("unchecked") // Without createResult, P is R.
+    void emitResults(
+            OperatorContext context,
+            KeyedInput<K, ?> input,
+            Consumer<Emitter<P>> foldGroup,
             Operator<R> output) {
         BiFunction<? super K, ? super P, ? extends R> finish = createResult;
         Emitter<P> emitResult =
@@ -151,7 +187,7 @@ public final class Aggregation<K, T, P, R> {
                                         requireRecord(finish.apply(input.decodeKey(), partial)));
         while (input.nextKey(context.gate())) {
             try {
-                foldGroup(input, convert, fold, emitResult);
+                foldGroup.accept(emitResult);
             } catch (Throwable cause) {
                 throw context.recordFailure(new KeyedReaders.WithKey(input.decodeKey()), cause);
             }

@@ -2,7 +2,6 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.Emitter;
 import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Copiers;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.KeyTable;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         this.keyEncoder = new KeyEncoder<>(aggregation.key);
         this.entry = keyEncoder.getEntry();
         this.partialCodec = aggregation.getPartialCodec.get();
-        this.partialCopier = Copiers.getCopier(aggregation.partialType);
+        this.partialCopier = aggregation.getPartialCopier.get();
     }
 
     @Override

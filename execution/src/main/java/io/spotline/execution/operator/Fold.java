@@ -15,6 +15,9 @@ interface Fold<P, A> {
 
     A addValue(A accumulator, P value);
 
+    /** Adds the values of {@code later} to {@code accumulator}. */
+    A mergeAccumulators(A accumulator, A later);
+
     void emitValues(A accumulator, Emitter<P> output);
 
     /** Merges all values into one. */
@@ -27,6 +30,11 @@ interface Fold<P, A> {
         @Override
         public P addValue(P accumulator, P value) {
             return Operator.requireRecord(merge.apply(accumulator, value));
+        }
+
+        @Override
+        public P mergeAccumulators(P accumulator, P later) {
+            return addValue(accumulator, later);
         }
 
         @Override
@@ -53,6 +61,12 @@ interface Fold<P, A> {
                     values.removeLast();
                 }
             }
+            return values;
+        }
+
+        @Override
+        public List<P> mergeAccumulators(List<P> values, List<P> later) {
+            later.forEach(value -> addValue(values, value));
             return values;
         }
 

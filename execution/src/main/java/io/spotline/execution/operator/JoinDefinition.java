@@ -20,4 +20,14 @@ public record JoinDefinition<T, U, R>(
             @Nullable Function<? super T, ? extends R> mapUnmatched) {
         this(joinPair, mapUnmatched, false);
     }
+
+    /** Returns whether left records without a match can be dropped before the join. */
+    public boolean ignoresUnmatched() {
+        return mapUnmatched == null;
+    }
+
+    /** Returns whether the results are those of each pair by itself. */
+    public boolean isInner() {
+        return ignoresUnmatched() && !usesFirstMatchOnly;
+    }
 }

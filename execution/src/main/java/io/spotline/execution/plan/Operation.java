@@ -53,8 +53,14 @@ sealed interface Operation {
 
     record Keyed(StageReader<?> reader) implements Operation {}
 
-    /** Treats each left record alone, so several tasks can share the left records of a key. */
-    record Join(StageReader<?> reader) implements Operation {}
+    /**
+     * Treats each left record alone, so several tasks can share the left records of a key.
+     *
+     * @param ignoresUnmatched whether a left record without a match has no result
+     * @param isRightDivisible whether several tasks can share the right records of a key instead
+     */
+    record Join(StageReader<?> reader, boolean ignoresUnmatched, boolean isRightDivisible)
+            implements Operation {}
 
     record Aggregate(Aggregation<?, ?, ?, ?> aggregation) implements Operation {}
 

@@ -70,12 +70,15 @@ public final class PlannedJob implements LoadedJob {
                 throw pinnedInputs.addNullCells(exception);
             }
             List<PlannedStage> stages =
-                    Planner.planStages(graph.closeGraph(), findBroadcastLimit(graph, context));
+                    Planner.planStages(
+                            graph.closeGraph(),
+                            findBroadcastLimit(graph, context),
+                            findPlanVersion(context));
             StageGraph.Builder stageGraph =
                     StageGraph.newBuilder()
                             .addAllStages(graph.nameSourceStages(stages))
                             .setFingerprint(graph.computeFingerprint())
-                            .setPlanVersion(Releases.PROTOCOL_VERSION)
+                            .setPlanVersion(findPlanVersion(context))
                             .setFormatVersion(graph.formatVersion.number)
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
@@ -94,7 +97,6 @@ public final class PlannedJob implements LoadedJob {
                                     graph.listOperatorFunctions(),
                                     start.getGraph().getCapturedState());
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
-                    stageGraph.setPlanVersion(start.getGraph().getPlanVersion());
                 }
             }
             return new PlannedJob(
@@ -107,6 +109,12 @@ public final class PlannedJob implements LoadedJob {
         } finally {
             replaceContextClassLoader(previousLoader);
         }
+    }
+
+    private static int findPlanVersion(DefinitionContext context) {
+        return context instanceof DefinitionContext.Worker(JobStart start)
+                ? start.getGraph().getPlanVersion()
+                : Releases.PROTOCOL_VERSION;
     }
 
     /** A worker must derive the submitted stages, and those of release 0.1.0 are unconditional. */

@@ -9,23 +9,30 @@ import static io.spotline.protocol.message.OutputKind.OUTPUT_KIND_PARTITIONED;
 import static io.spotline.protocol.message.OutputKind.OUTPUT_KIND_SHUFFLED;
 import static io.spotline.protocol.message.OutputKind.OUTPUT_KIND_SINK;
 
+import io.spotline.execution.operator.Aggregation;
+import io.spotline.execution.operator.JoinFilter;
 import io.spotline.execution.operator.KeyDefinition;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.PartitionOutput;
+import io.spotline.execution.operator.SharedCombiner;
 import io.spotline.execution.operator.ShuffleOutputs;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.operator.Summaries;
+import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the nodes that lead to an output into stages, in time linear in the graph's size. */
 final class Planner {
     // Each fused operator takes a few stack frames, so a longer chain continues in a new stage.
     private static final int MAX_FUSED_OPERATOR_COUNT = 128;
+    // Earlier plans have no shared combiners or join filters, and divide only a join's left side.
+    private static final int MIN_OPTIMIZED_PLAN_VERSION = 3;
 
     private static final class NodePlan {
         final List<Node> consumers = new ArrayList<>();
@@ -35,14 +42,20 @@ final class Planner {
         // The stage whose output holds the node's records or, for a shuffle, its entries.
         int stageIndex = -1;
         boolean isCombined;
+        // For an aggregation whose shuffle has a shared combiner, its reader.
+        @Nullable StageReader<?> sharedCombinerReader;
+        // For the right shuffle of a join, the stage whose output is its JoinFilter.
+        int filterStageIndex = -1;
     }
 
     private final List<NodePlan> plans = new ArrayList<>();
     private final List<PlannedStage> stages = new ArrayList<>();
 
     private final @Nullable LookupPlanner lookups;
+    private final boolean isOptimized;
 
-    private Planner(OptionalLong broadcastLimitBytes) {
+    private Planner(OptionalLong broadcastLimitBytes, int planVersion) {
+        isOptimized = planVersion >= MIN_OPTIMIZED_PLAN_VERSION;
         lookups =
                 broadcastLimitBytes.isEmpty()
                         ? null
@@ -50,8 +63,9 @@ final class Planner {
     }
 
     /** Returns the stages in topological order. Without a limit, every table is broadcast. */
-    static List<PlannedStage> planStages(List<Node> nodes, OptionalLong broadcastLimitBytes) {
-        Planner planner = new Planner(broadcastLimitBytes);
+    static List<PlannedStage> planStages(
+            List<Node> nodes, OptionalLong broadcastLimitBytes, int planVersion) {
+        Planner planner = new Planner(broadcastLimitBytes, planVersion);
         nodes.forEach(_ -> planner.plans.add(new NodePlan()));
         for (Node node : nodes.reversed()) {
             if (planner.leadsToOutput(node)) {
@@ -81,13 +95,12 @@ final class Planner {
                     case Operation.Sort sort -> planSort(node, sort.key());
                     case Operation.Keyed keyed -> readShuffles(node, keyed.reader());
                     case Operation.Join join -> planJoin(node, join);
-                    case Operation.Aggregate aggregate -> {
-                        boolean isCombined = getPlan(node.parents.getFirst()).isCombined;
-                        yield readShuffles(node, aggregate.aggregation().createReader(isCombined));
-                    }
+                    case Operation.Aggregate aggregate -> planAggregate(node, aggregate);
                     case Operation.Values _ -> null;
                     case Operation.Shuffle shuffle -> {
-                        planShuffle(node, shuffle.key());
+                        if (!isFilteredByJoin(node)) {
+                            planShuffle(node, shuffle.key());
+                        }
                         yield null;
                     }
                     case Operation.Write write -> {
@@ -188,7 +201,7 @@ final class Planner {
         return stage;
     }
 
-    /** Combines before the shuffle if one aggregation is the only reader of unordered values. */
+    /** Combines before the shuffle if aggregations are the only readers of unordered values. */
     private void planShuffle(Node node, KeyDefinition<?, ?> key) {
         NodePlan plan = getPlan(node);
         Node consumer = plan.consumers.getFirst();
@@ -197,6 +210,12 @@ final class Planner {
                 && key.valueOrder() == null
                 && consumer.operation instanceof Operation.Aggregate aggregate) {
             output = aggregate.aggregation().createCombiner(consumer.name);
+            plan.isCombined = true;
+        } else if (isOptimized
+                && key.valueOrder() == null
+                && plan.consumers.stream()
+                        .allMatch(other -> other.operation instanceof Operation.Aggregate)) {
+            output = planSharedCombiner(plan.consumers.reversed());
             plan.isCombined = true;
         }
         StageBuilder stage = continueStage(node.parents.getFirst());
@@ -207,10 +226,92 @@ final class Planner {
         plan.stageIndex = addShuffleStage(stage, node, output);
     }
 
+    @SuppressWarnings("unchecked") // The aggregations of one shuffle have its types.
+    private OutputFactory<?> planSharedCombiner(List<Node> aggregates) {
+        List<Aggregation<Object, Object, ?, ?>> aggregations = new ArrayList<>();
+        for (Node node : aggregates) {
+            aggregations.add(
+                    (Aggregation<Object, Object, ?, ?>)
+                            ((Operation.Aggregate) node.operation).aggregation());
+        }
+        SharedCombiner<?, ?> combiner = new SharedCombiner<>(aggregations);
+        for (int index = 0; index < aggregates.size(); index++) {
+            getPlan(aggregates.get(index)).sharedCombinerReader = combiner.createReader(index);
+        }
+        return combiner.createCombiner(
+                aggregates.stream().map(node -> node.name).collect(Collectors.joining(" or ")));
+    }
+
+    private StageBuilder planAggregate(Node node, Operation.Aggregate aggregate) {
+        StageReader<?> reader = getPlan(node).sharedCombinerReader;
+        boolean isCombined = getPlan(node.parents.getFirst()).isCombined;
+        return readShuffles(
+                node, reader != null ? reader : aggregate.aggregation().createReader(isCombined));
+    }
+
+    /** Returns whether the only reader of {@code shuffle} is a join that needs only its matches. */
+    private boolean isFilteredByJoin(Node shuffle) {
+        List<Node> consumers = getPlan(shuffle).consumers;
+        return isOptimized
+                && consumers.size() == 1
+                && consumers.getFirst().operation instanceof Operation.Join join
+                && join.ignoresUnmatched()
+                && consumers.getFirst().parents.getFirst() == shuffle;
+    }
+
     private StageBuilder planJoin(Node node, Operation.Join join) {
+        Node left = node.parents.getFirst();
+        if (isFilteredByJoin(left)) {
+            int filterIndex = planJoinFilter(node.parents.getLast(), node);
+            StageBuilder stage = continueStage(left.parents.getFirst());
+            int sideInputIndex = stage.addInput(filterIndex, INPUT_KIND_BROADCAST);
+            OutputFactory<?> output = JoinFilter.createFilteredOutput(getShuffleKey(left));
+            getPlan(left).stageIndex =
+                    addStage(
+                            stage.buildStage(
+                                    stage.getName(),
+                                    OUTPUT_KIND_SHUFFLED,
+                                    left,
+                                    output,
+                                    sideInputIndex));
+        }
         StageBuilder stage = readShuffles(node, join.reader());
-        stage.stage.setDivisibleRanges(true);
+        stage.stage
+                .setDivisibleRanges(true)
+                .setDivisibleRightInput(isOptimized && join.isRightDivisible());
         return stage;
+    }
+
+    /** Returns the stage that stores the keys of {@code shuffle}, and adds it if needed. */
+    private int planJoinFilter(Node shuffle, Node join) {
+        NodePlan plan = getPlan(shuffle);
+        if (plan.filterStageIndex < 0) {
+            StageBuilder stage =
+                    new StageBuilder(
+                            join,
+                            JoinFilter.createBucketReader(getShuffleKey(shuffle).getLayout()));
+            stage.addInput(
+                    StageInput.newBuilder()
+                            .setStageIndex(plan.stageIndex)
+                            .setKind(INPUT_KIND_SHUFFLE)
+                            .setBroadcastLimitBytes(JoinFilter.MAX_RIGHT_BYTES)
+                            .build());
+            OutputFactory<JoinFilter.Bucket> output =
+                    context -> new PartitionOutput<>(context, JoinFilter.Bucket.class, List.of());
+            plan.filterStageIndex =
+                    addStage(
+                            stage.buildStage(
+                                    join.name + " (filter)",
+                                    OUTPUT_KIND_PARTITIONED,
+                                    join,
+                                    output,
+                                    NO_SIDE_INPUT));
+        }
+        return plan.filterStageIndex;
+    }
+
+    private static KeyDefinition<?, ?> getShuffleKey(Node shuffle) {
+        return ((Operation.Shuffle) shuffle.operation).key();
     }
 
     private void planWrite(Node node, Operation.Write write) {
@@ -227,7 +328,7 @@ final class Planner {
         if (!(node.operation instanceof Operation.Values)) {
             stage.setKeyLayouts(
                     node.parents.stream()
-                            .map(parent -> ((Operation.Shuffle) parent.operation).key().getLayout())
+                            .map(parent -> getShuffleKey(parent).getLayout())
                             .toList());
         }
         return stage;

@@ -96,6 +96,46 @@ class SkewedJoinTest {
     }
 
     @Test
+    void dividesAFrequentKeyOnTheRightSideOfAnInnerJoin() throws Exception {
+        Result result =
+                runAtBothBudgets(
+                        pipeline ->
+                                createRight(pipeline)
+                                        .join(
+                                                createLeft(pipeline),
+                                                Long.class,
+                                                (match, number) -> 2 * number + match % 2)
+                                        .writeTsv("inner"));
+
+        assertThat(result.getLines("inner").stream().map(Long::valueOf).sorted().toList())
+                .isEqualTo(listPairs(listNumbers(ROW_COUNT).stream()).toList());
+        // One task for the key with matches would emit 80% of ROW_COUNT.
+        assertThat(result.partitions())
+                .map(PartitionInfo::getRecordCount)
+                .allMatch(recordCount -> recordCount < 0.4 * ROW_COUNT);
+    }
+
+    @Test
+    void emitsEachLeftRowOnceIfOtherJoinsHaveAFrequentRightKey() throws Exception {
+        Result result =
+                runAtBothBudgets(
+                        pipeline -> {
+                            KeyedDataset<Long, Long> left =
+                                    pipeline.range(4).keyByLong(number -> number);
+                            KeyedDataset<Long, Long> right = createLeft(pipeline);
+                            left.semiJoin(right).writeTsv("semi");
+                            left.antiJoin(right).writeTsv("anti");
+                            left.leftJoin(right, Boolean.class, (_, match) -> match == null)
+                                    .filter(isUnmatched -> isUnmatched)
+                                    .writeTsv("unmatched");
+                        });
+
+        assertThat(result.getLines("semi")).containsExactlyInAnyOrder("0", "1", "2", "3");
+        assertThat(result.getLines("anti")).isEmpty();
+        assertThat(result.getLines("unmatched")).isEmpty();
+    }
+
+    @Test
     void keepsTheValueOrderOfAFrequentKey() throws Exception {
         Result result =
                 runAtBothBudgets(

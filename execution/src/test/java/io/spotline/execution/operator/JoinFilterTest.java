@@ -1,0 +1,116 @@
+package io.spotline.execution.operator;
+
+import static io.spotline.execution.TestJobs.LARGE_BUDGET;
+import static io.spotline.execution.TestJobs.runAtBothBudgets;
+import static io.spotline.execution.TestJobs.runJob;
+import static io.spotline.execution.operator.OperatorFixtures.assertLines;
+import static io.spotline.execution.operator.OperatorFixtures.createNumbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.api.Dataset;
+import io.spotline.api.KeyedDataset;
+import io.spotline.execution.TestJobs.Result;
+import io.spotline.protocol.message.PartitionInfo;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JoinFilterTest {
+    private static final int LEFT_COUNT = 200_000;
+    // The right shuffle and the filter precede it.
+    private static final int LEFT_STAGE_INDEX = 2;
+
+    private static long countLeftRecords(Result result) {
+        return result.partitions().stream()
+                .filter(info -> info.getKey().getStageIndex() == LEFT_STAGE_INDEX)
+                .mapToLong(PartitionInfo::getRecordCount)
+                .sum();
+    }
+
+    private static KeyedDataset<?, Long> keyNumbers(Dataset<Long> numbers, boolean hasLongKey) {
+        return hasLongKey
+                ? numbers.keyByLong(number -> number)
+                : numbers.keyBy(String.class, Object::toString);
+    }
+
+    @SuppressWarnings("unchecked") // Both sides have the same key type.
+    private static <K> Dataset<Long> joinNumbers(
+            KeyedDataset<K, Long> left, KeyedDataset<?, Long> right) {
+        return left.join((KeyedDataset<K, Long>) right, Long.class, (number, _) -> number);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shufflesFewLeftRecordsWithoutAMatch(boolean hasLongKey) throws Exception {
+        Result result =
+                runAtBothBudgets(
+                        pipeline -> {
+                            Dataset<Long> left = createNumbers(pipeline, LEFT_COUNT, 4);
+                            // It has more than 1 MiB, so several tasks build the filter.
+                            Dataset<Long> right =
+                                    createNumbers(pipeline, LEFT_COUNT, 3)
+                                            .map(Long.class, number -> 10 * number);
+                            joinNumbers(keyNumbers(left, hasLongKey), keyNumbers(right, hasLongKey))
+                                    .writeTsv("matches");
+                        });
+
+        int matchCount = LEFT_COUNT / 10;
+        assertLines(result, "matches", LongStream.range(0, matchCount).mapToObj(n -> 10 * n));
+        assertThat(countLeftRecords(result))
+                .isBetween((long) matchCount, matchCount + LEFT_COUNT / 50L);
+    }
+
+    @Test
+    void resumesFilteringAfterRecordsThatAllMatch() throws Exception {
+        int matchCount = 5000;
+        Result result =
+                runAtBothBudgets(
+                        pipeline ->
+                                createNumbers(pipeline, LEFT_COUNT, 1)
+                                        .keyByLong(number -> number)
+                                        .semiJoin(pipeline.range(matchCount).keyByLong(n -> n))
+                                        .writeTsv("matches"));
+
+        assertLines(result, "matches", LongStream.range(0, matchCount).boxed());
+        assertThat(countLeftRecords(result)).isLessThan(LEFT_COUNT / 5);
+    }
+
+    @Test
+    void shufflesNothingForAnEmptyRightSide() throws Exception {
+        Result result =
+                runAtBothBudgets(
+                        pipeline ->
+                                createNumbers(pipeline, 1000, 2)
+                                        .keyByLong(number -> number)
+                                        .semiJoin(pipeline.range(0).keyByLong(number -> number))
+                                        .writeTsv("matches"));
+
+        assertThat(result.getLines("matches")).isEmpty();
+        assertThat(countLeftRecords(result)).isZero();
+    }
+
+    @Test
+    void buildsNoFilterOfALargeRightSide() throws Exception {
+        record Row(long key, byte[] padding) {}
+        byte[] padding = new byte[1 << 20];
+        long rightCount = JoinFilter.MAX_RIGHT_BYTES / padding.length;
+
+        Result result =
+                runJob(
+                        pipeline ->
+                                createNumbers(pipeline, 1000, 2)
+                                        .keyByLong(number -> number)
+                                        .semiJoin(
+                                                pipeline.range(rightCount)
+                                                        .map(
+                                                                Row.class,
+                                                                key -> new Row(key, padding))
+                                                        .keyByLong(Row::key))
+                                        .writeTsv("matches"),
+                        LARGE_BUDGET);
+
+        assertLines(result, "matches", LongStream.range(0, rightCount).boxed());
+        assertThat(countLeftRecords(result)).isEqualTo(1000);
+    }
+}

@@ -1,0 +1,41 @@
+package io.spotline.system;
+
+import static io.spotline.system.jobs.JoinPlansJob.KEY_COUNT;
+import static io.spotline.system.jobs.JoinPlansJob.ROW_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.StageReport;
+import io.spotline.system.jobs.JoinPlansJob;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JoinPlansIT {
+    @TempDir private Path directory;
+
+    @Test
+    void filtersDividesAndCombinesOnWorkers() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "joinPlans", 3, 1)) {
+            String jobId = cluster.submitJob(JoinPlansJob.class, Map.of(), TestCluster.OUTPUT_URI);
+
+            JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
+
+            assertThat(cluster.readOutput().lines().map(Long::valueOf))
+                    .containsExactly((long) ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1L) / 2);
+            assertThat(findStage(report, "filtered").getRecordCount())
+                    .isBetween((double) KEY_COUNT, ROW_COUNT / 100.0);
+            // Each task with a part of the frequent key emits one combined record.
+            assertThat(findStage(report, "divided").getRecordCount()).isBetween(2.0, 100.0);
+        }
+    }
+
+    private static StageReport findStage(JobReport report, String name) {
+        return report.getStagesList().stream()
+                .filter(stage -> stage.getName().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
