@@ -12,13 +12,6 @@ public final class Arguments {
         }
     }
 
-    public static boolean parseBoolean(String name, String value) {
-        if (!value.equals("true") && !value.equals("false")) {
-            throw new IllegalArgumentException(name + " must be true or false: " + value);
-        }
-        return value.equals("true");
-    }
-
     public static int parsePositiveInt(String name, String value) {
         long number = parseLong(name, value);
         if (number < 1 || number > Integer.MAX_VALUE) {

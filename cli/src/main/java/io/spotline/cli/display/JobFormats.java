@@ -63,9 +63,11 @@ public final class JobFormats {
     }
 
     static List<String> listWarnings(JobReport report) {
-        return Stream.of(
-                        report.getForecast().getDeadlineWarning(),
-                        report.getForecast().getBillWarning())
+        return Stream.concat(
+                        Stream.of(
+                                report.getForecast().getDeadlineWarning(),
+                                report.getForecast().getBillWarning()),
+                        report.getStagesList().stream().map(StageReport::getAdvice))
                 .filter(warning -> !warning.isEmpty())
                 .toList();
     }

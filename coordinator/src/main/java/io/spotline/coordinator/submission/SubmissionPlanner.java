@@ -168,6 +168,7 @@ public final class SubmissionPlanner {
             SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
             graph.getStagesBuilder(stageIndex).setSource(pinned);
         }
+        ConditionalStages.scaleDefaultLimit(graph);
         return submission.toBuilder()
                 .setDefinition(
                         definition.toBuilder()

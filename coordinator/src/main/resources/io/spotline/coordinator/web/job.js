@@ -8,7 +8,8 @@ function isJobEnded(job) {
 }
 
 function getWarnings(job) {
-  return [job.forecast?.deadline_warning, job.forecast?.bill_warning].filter(Boolean);
+  const advice = (job.stages ?? []).map((stage) => stage.advice);
+  return [job.forecast?.deadline_warning, job.forecast?.bill_warning, ...advice].filter(Boolean);
 }
 
 function createAlerts(job) {

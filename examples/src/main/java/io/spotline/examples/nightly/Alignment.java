@@ -43,40 +43,16 @@ final class Alignment {
 
     private Alignment() {}
 
-    /**
-     * @param shufflesCandidates brings neighboring pairs together, so that each task needs several
-     *     times fewer tiles. It is off by default because the shuffle adds 12% to the job's bytes.
-     *     Turn it on if the tiles exceed the broadcast limit; see journal/large-lookups.md.
-     */
     static Dataset<PlacedPair> placeReads(
-            KeyedDataset<Long, ReadPair> pairs,
-            Dataset<Hit> hits,
-            KeyedDataset<Long, Tile> tiles,
-            boolean shufflesCandidates) {
-        Dataset<CandidatePair> candidates =
-                pairs.coGroup(
-                                hits.keyByLong(Hit::pair),
-                                CandidatePair.class,
-                                (_, reads, pairHits, output) ->
-                                        chooseCandidates(reads, pairHits, output))
-                        .named("11-13 candidate_reads");
-        if (shufflesCandidates) {
-            candidates = candidates.keyByLong(Alignment::getSampleTile).getValues();
-        }
-        return candidates
+            KeyedDataset<Long, ReadPair> pairs, Dataset<Hit> hits, KeyedDataset<Long, Tile> tiles) {
+        return pairs.coGroup(
+                        hits.keyByLong(Hit::pair),
+                        CandidatePair.class,
+                        (_, reads, pairHits, output) -> chooseCandidates(reads, pairHits, output))
+                .named("11-13 candidate_reads")
                 .flatMapWithLookup(
                         tiles, Alignment::emitTileIndexes, PlacedPair.class, Alignment::placePair)
                 .named("14-15 placements");
-    }
-
-    /** Returns a key that is equal for most neighboring pairs, and spreads those without hits. */
-    private static long getSampleTile(CandidatePair candidates) {
-        long pair = candidates.reads().pair();
-        long candidate = Math.min(candidates.firstMate().first(), candidates.secondMate().first());
-        return candidate == NO_CANDIDATE
-                ? pair
-                : Identifiers.appendSample(
-                        Identifiers.getTileIndex(candidate >> 1), Identifiers.getSample(pair));
     }
 
     private static void chooseCandidates(

@@ -24,8 +24,7 @@ import io.spotline.examples.nightly.SiteDiscovery.Mismatch;
  * The 45 stages of docs/nightly-pipeline.md. The argument {@code input} is the directory or URI
  * that {@link GenerateReads} wrote or, with {@code layout=parts}, the output of {@link
  * GenerateReadsJob}. The outputs are {@code fragments}, {@code coverage}, {@code variants} and
- * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit;
- * for {@code shuffle_candidates}, see {@link Alignment#placeReads}.
+ * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit.
  */
 public final class NightlyPipeline implements Job {
     @Override
@@ -45,14 +44,7 @@ public final class NightlyPipeline implements Job {
 
         // 6 to 18.
         Dataset<Hit> hits = Seeding.findHits(pairs.getValues(), inputs.tiles());
-        Dataset<PlacedPair> placedPairs =
-                Alignment.placeReads(
-                        pairs,
-                        hits,
-                        tiles,
-                        Arguments.parseBoolean(
-                                "shuffle_candidates",
-                                pipeline.getArgument("shuffle_candidates", "false")));
+        Dataset<PlacedPair> placedPairs = Alignment.placeReads(pairs, hits, tiles);
         Dataset<ForeignKmer> foreignKmers = Contamination.findForeignKmers(placedPairs);
 
         // 19 to 23.

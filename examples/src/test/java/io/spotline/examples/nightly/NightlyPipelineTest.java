@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NightlyPipelineTest {
     private static final Map<String, Digest> TINY_DIGESTS =
@@ -38,21 +38,14 @@ class NightlyPipelineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false", "2000, true"})
-    void producesTheExpectedDigestsWithPartitionedTables(
-            String limitBytes, String shufflesCandidates) throws Exception {
+    @ValueSource(strings = {"0", "2000"})
+    void producesTheExpectedDigestsWithPartitionedTables(String limitBytes) throws Exception {
         GenerateReads.writeInputs(input, Scale.TINY.getPairCount(), 1, true);
 
         List<LocalRunner.StageResult> stages =
                 LocalRunner.runJob(
                         new NightlyPipeline(),
-                        Map.of(
-                                "input",
-                                input.toString(),
-                                "broadcast_limit_bytes",
-                                limitBytes,
-                                "shuffle_candidates",
-                                shufflesCandidates),
+                        Map.of("input", input.toString(), "broadcast_limit_bytes", limitBytes),
                         output);
 
         assertThat(stages)

@@ -42,6 +42,7 @@ final class Graph {
     private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
     private final Set<String> outputNames = new HashSet<>();
     private long broadcastLimitBytes = DEFAULT_BROADCAST_LIMIT_BYTES;
+    private boolean hasDefaultBroadcastLimit = true;
     private boolean isClosed;
 
     Graph(FormatVersion formatVersion) {
@@ -106,6 +107,11 @@ final class Graph {
             throw new IllegalArgumentException("limitBytes=" + limitBytes + " is negative");
         }
         broadcastLimitBytes = limitBytes;
+        hasDefaultBroadcastLimit = false;
+    }
+
+    boolean hasDefaultBroadcastLimit() {
+        return hasDefaultBroadcastLimit;
     }
 
     long getBroadcastLimitBytes() {

@@ -174,13 +174,16 @@ final class GraphDataset<T> implements Dataset<T> {
         if (sideFiles instanceof GraphDataset<SideFiles.Chunk> dataset) {
             parents.add(dataset.node);
         }
-        return graph.addDataset(
-                        "pipe",
-                        new Operation.Narrow(factory, Operation.State.PER_BATCH),
-                        format.getRecordType(),
-                        parents,
-                        command)
-                .addFunctions(formatRecord, format);
+        GraphDataset<R> piped =
+                graph.addDataset(
+                                "pipe",
+                                new Operation.Narrow(factory, Operation.State.PER_BATCH),
+                                format.getRecordType(),
+                                parents,
+                                command)
+                        .addFunctions(formatRecord, format);
+        piped.node.isPipeWithDefaultBatches = command.batchBytes() == Command.DEFAULT_BATCH_BYTES;
+        return piped;
     }
 
     @Override

@@ -15,6 +15,7 @@ final class Node {
     final List<Object> functions = new ArrayList<>(1);
     String name;
     boolean isNamedByUser;
+    boolean isPipeWithDefaultBatches;
 
     Node(
             int nodeIndex,

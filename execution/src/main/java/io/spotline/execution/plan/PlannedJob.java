@@ -80,6 +80,7 @@ public final class PlannedJob implements LoadedJob {
                             .setFingerprint(graph.computeFingerprint())
                             .setPlanVersion(findPlanVersion(context))
                             .setFormatVersion(graph.formatVersion.number)
+                            .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
             Set<String> unverifiedOperatorNames = Set.of();

@@ -128,7 +128,11 @@ final class StageBuilder {
         }
         DivisionPlan division = planDivision();
         if (division != null) {
-            stage.setDivision(division.getKind());
+            stage.setDivision(division.getKind())
+                    .setHasDefaultPipeBatches(
+                            division.gate() == DivisionPlan.Gate.BATCHES
+                                    && operatorNodes.get(division.gateIndex())
+                                            .isPipeWithDefaultBatches);
         }
         return new PlannedStage(
                 stage.setName(name).setOutputKind(kind).addAllInputs(inputs).build(),

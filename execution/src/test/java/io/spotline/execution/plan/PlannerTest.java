@@ -3,6 +3,7 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
@@ -59,6 +60,31 @@ class PlannerTest {
                         "[NARROW 0, CONDITION 0] SHUFFLED",
                         "[SHUFFLE 6, SHUFFLE 5, CONDITION 0] SHUFFLED",
                         "[NARROW 0, BROADCAST 0, ADDRESSED 7] SINK");
+    }
+
+    @Test
+    void marksTheDefaultsThatTheLeaderAdaptsOrReports() throws Exception {
+        Command command = Command.create("cat");
+        StageGraph graph =
+                planJob(
+                        pipeline -> {
+                            pipeline.range(1).pipe(command, Object::toString).writeTsv("default");
+                            pipeline.range(1)
+                                    .pipe(command.withBatchBytes(9), Object::toString)
+                                    .writeTsv("chosen");
+                        });
+        StageGraph limitedGraph =
+                planJob(
+                        pipeline -> {
+                            pipeline.setBroadcastLimit(256 << 20);
+                            pipeline.range(1).writeTsv("numbers");
+                        });
+
+        assertThat(graph.getStagesList())
+                .map(Stage::getHasDefaultPipeBatches)
+                .containsExactly(true, false);
+        assertThat(graph.getHasDefaultBroadcastLimit()).isTrue();
+        assertThat(limitedGraph.getHasDefaultBroadcastLimit()).isFalse();
     }
 
     @Test

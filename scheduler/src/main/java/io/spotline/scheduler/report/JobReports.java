@@ -47,11 +47,11 @@ public final class JobReports {
                 createSummary(job, nowMicros)
                         .mergeFrom(job.history.build())
                         .setBreakdown(ledger.createBreakdown(job));
-        job.stages.forEach(stage -> report.addStages(createStageReport(stage)));
+        job.stages.forEach(stage -> report.addStages(createStageReport(stage, nowMicros)));
         return report;
     }
 
-    private static StageReport createStageReport(StageRun stage) {
+    private static StageReport createStageReport(StageRun stage, long nowMicros) {
         CheckpointState checkpointState =
                 switch (stage.checkpoint.state) {
                     case PROPOSED -> CheckpointState.PENDING;
@@ -116,6 +116,7 @@ public final class JobReports {
         }
         return report.setSourceBytes((double) stage.sourceBytes)
                 .setRecordCount((double) recordCount)
+                .setAdvice(StageAdvice.formatAdvice(stage, report.getMaxTaskSeconds(), nowMicros))
                 .build();
     }
 

@@ -27,6 +27,22 @@ class ReportedFiguresTest {
     }
 
     @Test
+    void advisesABatchSizeWhileALongPipeTaskRuns() {
+        cluster.hasDefaultPipeBatches = true;
+        runTwoAttemptsForTenSeconds();
+
+        assertThat(cluster.createReport().getStages(0).getAdvice()).contains("withBatchBytes");
+        assertThat(cluster.createReport().getStages(1).getAdvice()).isEmpty();
+    }
+
+    @Test
+    void givesNoAdviceForOtherLongTasks() {
+        runTwoAttemptsForTenSeconds();
+
+        assertThat(cluster.createReport().getStages(0).getAdvice()).isEmpty();
+    }
+
+    @Test
     void keepsComputeTimeThatIsLostTogetherWithTheLeader() {
         runTwoAttemptsForTenSeconds();
 

@@ -73,6 +73,7 @@ final class ScriptedCluster {
     boolean hasUnverifiedOperator;
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
+    boolean hasDefaultPipeBatches;
     private Scheduler scheduler = createScheduler();
     private long nowMicros = 1_000_000;
 
@@ -145,6 +146,7 @@ final class ScriptedCluster {
                             .setName("s" + index)
                             .addOperatorNames("operator" + index)
                             .setDivision(division)
+                            .setHasDefaultPipeBatches(hasDefaultPipeBatches)
                             .setFixedTaskCount(taskCount);
             stage.setOutputKind(index == stageCount - 1 ? OutputKind.OUTPUT_KIND_SINK : outputKind);
             if (index == 0) {
