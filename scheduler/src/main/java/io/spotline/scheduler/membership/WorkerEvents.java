@@ -243,11 +243,14 @@ public final class WorkerEvents {
             attempts.removeAttempt(attempt);
             divisions.consumePieces(attempt);
             if (partition.hasResult) {
-                stage.counters.recordRebuild();
-                stage.job.counters.setRebuiltPartitionCount(
-                        stage.job.counters.getRebuiltPartitionCount() + 1);
                 stage.job.addRecomputedMicros(result.getPartition().getComputeMicros());
             }
+        }
+        // The result of an attempt that has just been cancelled is accepted too.
+        if (partition.hasResult && !partition.isAvailable() && !worker.isUnreachable()) {
+            stage.counters.recordRebuild();
+            stage.job.counters.setRebuiltPartitionCount(
+                    stage.job.counters.getRebuiltPartitionCount() + 1);
         }
         failures.recordSuccess(partition.task, worker);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,25 @@ class ReportedFiguresTest {
 
         assertThat(cluster.createReport().getComputeSeconds()).isBetween(20.0, 20.1);
         assertThat(cluster.createReport().getRecomputedSeconds()).isBetween(20.0, 20.1);
+    }
+
+    @Test
+    void countsARebuildWhoseResultCrossesItsCancellation() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.finishTask(1);
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        ScriptedCluster.Lease rebuild = cluster.leases.getFirst();
+        cluster.addWorker(3, 1);
+        WorkerEvent.Builder notice = WorkerEvent.newBuilder();
+        notice.getNoticeBuilder().setRemainingMicros(1);
+        cluster.reportEvent(2, notice);
+        assertThat(cluster.leases).doesNotContain(rebuild);
+
+        cluster.finishTask(rebuild, 1);
+
+        assertThat(cluster.createReport().getStages(0).getRebuiltTaskCount()).isEqualTo(1);
     }
 
     @Test
