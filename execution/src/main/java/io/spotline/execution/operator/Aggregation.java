@@ -102,19 +102,16 @@ public final class Aggregation<K, T, P, R> {
                 (record, _) -> record);
     }
 
-    /** {@code createPartial} returns values that nothing else refers to, so none is copied. */
-    static <K, T, P> Aggregation<K, T, P, P> defineOwnedPartials(
+    /**
+     * The partial values are the records, until {@code retainRecord} converts one for the table.
+     */
+    static <K, T> Aggregation<K, T, Object, Object> defineLazyMerge(
             KeyDefinition<K, T> key,
-            Codec<P> codec,
-            Function<T, P> createPartial,
-            BinaryOperator<P> merge) {
+            Codec<Object> codec,
+            UnaryOperator<Object> retainRecord,
+            BinaryOperator<Object> merge) {
         return new Aggregation<>(
-                key,
-                UnaryOperator::identity,
-                () -> codec,
-                createPartial,
-                new Fold.Merge<>(merge),
-                null);
+                key, () -> retainRecord, () -> codec, null, new Fold.Merge<>(merge), null);
     }
 
     private static <K, T> Aggregation<K, T, T, T> defineRecordFold(

@@ -57,6 +57,10 @@ final class KeyMerger {
         return true;
     }
 
+    boolean isRightExhausted() {
+        return !hasRightGroup;
+    }
+
     boolean isInLeft() {
         return comparison <= 0;
     }

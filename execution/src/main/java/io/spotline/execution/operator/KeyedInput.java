@@ -10,6 +10,7 @@ import io.spotline.execution.task.PositionGate;
 import io.spotline.protocol.Positions;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the keys of a shuffle input, and over the decoded values of each. */
@@ -57,6 +58,11 @@ final class KeyedInput<K, V> {
         return false;
     }
 
+    /** See {@link GroupReader#setPrefixFilter}. */
+    void setPrefixFilter(LongPredicate filter) {
+        groups.setPrefixFilter(filter);
+    }
+
     EntryGroup getGroup() {
         return group;
     }
@@ -72,6 +78,14 @@ final class KeyedInput<K, V> {
 
     V decodeValue() {
         return cursor.decodeValue(valueCodec);
+    }
+
+    <U> U decodeValue(Codec<U> codec) {
+        return cursor.decodeValue(codec);
+    }
+
+    byte getLastValueByte() {
+        return cursor.getData()[cursor.getEntryOffset() + cursor.getEntryLength() - 1];
     }
 
     int getValueBytes() {

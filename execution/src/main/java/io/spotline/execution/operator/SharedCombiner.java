@@ -3,30 +3,35 @@ package io.spotline.execution.operator;
 import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
+import io.spotline.execution.codec.Codecs;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * One combiner for several aggregations of one keyed dataset. Its partial value is an array with
- * the accumulator of each, so a key is hashed and shuffled once.
+ * One combiner for several aggregations of one keyed dataset, so a key is hashed and shuffled once.
+ * A value in its table is an array with the accumulator of each aggregation. A record that bypasses
+ * the table is shuffled as it is. The last byte of a value says which it is, because a first byte
+ * would keep a long key from sharing a word with its record.
  */
 public final class SharedCombiner<K, T> {
+    private static final byte ACCUMULATORS_FLAG = 0;
+    private static final byte RECORD_FLAG = 1;
+
+    private final KeyDefinition<K, T> key;
     private final List<Aggregation<K, T, ?, ?>> aggregations;
 
     /** All {@code aggregations} have the same key. */
     public SharedCombiner(List<Aggregation<K, T, ?, ?>> aggregations) {
+        this.key = aggregations.getFirst().key;
         this.aggregations = aggregations;
     }
 
     /** Returns the map side; merge failures get {@code name}. */
     public OutputFactory<T> createCombiner(String name) {
         return context -> {
-            Components<T> components = createComponents();
-            return Aggregation.defineOwnedPartials(
-                            aggregations.getFirst().key,
-                            components,
-                            components::createAccumulators,
-                            components::mergeAccumulators)
+            Values values = new Values();
+            return Aggregation.defineLazyMerge(
+                            key, values, values::createAccumulators, values::mergeAccumulators)
                     .createCombiner(name)
                     .createOperator(context);
         };
@@ -39,21 +44,19 @@ public final class SharedCombiner<K, T> {
 
     private <P, R> StageReader<R> createReader(Aggregation<K, T, P, R> aggregation, int index) {
         return (context, output) -> {
-            Components<T> components = createComponents();
-            Component<T, ?> component = components.elements.get(index);
-            KeyedInput<K, Object[]> input =
-                    new KeyedInput<>(context, 0, aggregation.key, components);
+            Values values = new Values();
+            KeyedInput<K, Object> input = new KeyedInput<>(context, 0, key, values);
             Fold<P, Object> fold = eraseAccumulatorType(aggregation.fold);
             aggregation.emitResults(
                     context,
                     input,
                     partials -> {
                         input.nextValue();
-                        Object accumulator = input.decodeValue()[index];
+                        Object accumulator = values.readAccumulator(input, index);
                         while (input.nextValue()) {
                             accumulator =
-                                    component.mergeAccumulators(
-                                            accumulator, input.decodeValue()[index]);
+                                    fold.mergeAccumulators(
+                                            accumulator, values.readAccumulator(input, index));
                         }
                         fold.emitValues(accumulator, partials);
                     },
@@ -61,45 +64,63 @@ public final class SharedCombiner<K, T> {
         };
     }
 
-    private Components<T> createComponents() {
-        return new Components<>(
-                aggregations.stream().<Component<T, ?>>map(Component::createComponent).toList());
-    }
-
     @SuppressWarnings("unchecked") // A fold receives only the accumulators that it has created.
     private static <P> Fold<P, Object> eraseAccumulatorType(Fold<P, ?> fold) {
         return (Fold<P, Object>) fold;
     }
 
-    /** The operations on the arrays of accumulators. */
-    private record Components<T>(List<Component<T, ?>> elements) implements Codec<Object[]> {
-        Object[] createAccumulators(T record) {
-            Object[] accumulators = new Object[elements.size()];
+    /** The operations on values. No record type is an array of objects. */
+    private final class Values implements Codec<Object> {
+        private final Codec<T> recordCodec = Codecs.getCodec(key.recordType());
+        private final List<Component<T, ?>> components =
+                aggregations.stream().<Component<T, ?>>map(Component::createComponent).toList();
+
+        Object createAccumulators(Object record) {
+            Object[] accumulators = new Object[components.size()];
             for (int index = 0; index < accumulators.length; index++) {
-                accumulators[index] = elements.get(index).createAccumulator(record);
+                accumulators[index] =
+                        components.get(index).createAccumulator(key.recordType().cast(record));
             }
             return accumulators;
         }
 
-        Object[] mergeAccumulators(Object[] left, Object[] right) {
-            for (int index = 0; index < left.length; index++) {
-                left[index] = elements.get(index).mergeAccumulators(left[index], right[index]);
+        Object mergeAccumulators(Object left, Object right) {
+            Object[] accumulators = (Object[]) left;
+            for (int index = 0; index < accumulators.length; index++) {
+                accumulators[index] =
+                        components
+                                .get(index)
+                                .fold
+                                .mergeAccumulators(accumulators[index], ((Object[]) right)[index]);
             }
-            return left;
+            return accumulators;
+        }
+
+        Object readAccumulator(KeyedInput<K, Object> input, int index) {
+            return input.getLastValueByte() == RECORD_FLAG
+                    ? components.get(index).createAccumulator(input.decodeValue(recordCodec))
+                    : ((Object[]) input.decodeValue())[index];
         }
 
         @Override
-        public void encode(ByteWriter writer, Object[] accumulators) {
-            for (int index = 0; index < accumulators.length; index++) {
-                elements.get(index).encodeAccumulator(writer, accumulators[index]);
+        public void encode(ByteWriter writer, Object value) {
+            if (value instanceof Object[] accumulators) {
+                for (int index = 0; index < accumulators.length; index++) {
+                    components.get(index).encodeAccumulator(writer, accumulators[index]);
+                }
+                writer.writeByte(ACCUMULATORS_FLAG);
+            } else {
+                recordCodec.encode(writer, key.recordType().cast(value));
+                writer.writeByte(RECORD_FLAG);
             }
         }
 
+        /** Decodes a value that has {@code ACCUMULATORS_FLAG}. */
         @Override
-        public Object[] decode(ByteReader reader) {
-            Object[] accumulators = new Object[elements.size()];
+        public Object decode(ByteReader reader) {
+            Object[] accumulators = new Object[components.size()];
             for (int index = 0; index < accumulators.length; index++) {
-                accumulators[index] = elements.get(index).decodeAccumulator(reader);
+                accumulators[index] = components.get(index).decodeAccumulator(reader);
             }
             return accumulators;
         }
@@ -121,10 +142,6 @@ public final class SharedCombiner<K, T> {
 
         Object createAccumulator(T record) {
             return fold.createAccumulator(copier.apply(aggregation.createPartial(record)));
-        }
-
-        Object mergeAccumulators(Object left, Object right) {
-            return fold.mergeAccumulators(left, right);
         }
 
         /** Writes each partial value after the flag true, and then the flag false. */

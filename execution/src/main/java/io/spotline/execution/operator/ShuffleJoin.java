@@ -2,6 +2,7 @@ package io.spotline.execution.operator;
 
 import static io.spotline.execution.operator.Operator.requireRecord;
 
+import io.spotline.execution.shuffle.EntryLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -10,12 +11,17 @@ import java.util.function.Function;
 /** A merge join. For each key, each left record is paired with the right records in order. */
 final class ShuffleJoin<K, T, U, R> {
     private static final int MAX_DECODED_BYTES = 256 << 10;
+    private static final int SAMPLE_KEY_COUNT = 256;
 
     private final OperatorContext context;
     private final KeyedInput<K, T> left;
     private final KeyedInput<K, U> right;
     private final Operator<R> output;
     private final List<U> decodedRightValues = new ArrayList<>();
+    private final EntryLayout rightLayout;
+    private int matchedKeyCount;
+    private int unmatchedKeyCount;
+    private boolean hasTriedFilter;
 
     ShuffleJoin(
             OperatorContext context,
@@ -26,6 +32,7 @@ final class ShuffleJoin<K, T, U, R> {
         this.left = KeyedInput.openInput(context, 0, leftKey);
         this.right = KeyedInput.openInput(context, 1, rightKey);
         this.output = output;
+        this.rightLayout = rightKey.getLayout();
     }
 
     void joinInputs(JoinDefinition<T, U, R> join) {
@@ -36,8 +43,13 @@ final class ShuffleJoin<K, T, U, R> {
             if (!keys.isInRight()) {
                 if (mapUnmatched != null) {
                     emitUnmatched(mapUnmatched);
+                } else if (keys.isRightExhausted()) {
+                    break;
+                } else if (!hasTriedFilter && ++unmatchedKeyCount == SAMPLE_KEY_COUNT) {
+                    checkMatchRate();
                 }
             } else if (keys.isInLeft() && joinPair != null) {
+                matchedKeyCount++;
                 if (join.usesFirstMatchOnly() || right.getGroup().hasSingleEntry()) {
                     joinWithSingleValue(joinPair);
                 } else {
@@ -45,6 +57,20 @@ final class ShuffleJoin<K, T, U, R> {
                 }
             }
         }
+    }
+
+    /**
+     * Stops sorting the left records without a match once their keys are over 3/4 of a sample. They
+     * have no results, so the task's output is the same wherever that begins.
+     */
+    private void checkMatchRate() {
+        if (matchedKeyCount < unmatchedKeyCount / 3) {
+            hasTriedFilter = true;
+            JoinFilter.buildTaskFilter(context.task(), rightLayout)
+                    .ifPresent(left::setPrefixFilter);
+        }
+        matchedKeyCount = 0;
+        unmatchedKeyCount = 0;
     }
 
     private void emitUnmatched(Function<? super T, ? extends R> mapUnmatched) {

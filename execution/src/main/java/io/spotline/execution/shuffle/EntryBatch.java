@@ -5,6 +5,8 @@ import io.spotline.execution.task.BufferPool;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts entries in memory without moving them.
@@ -60,10 +62,26 @@ final class EntryBatch {
         comparedEndIndex = 0;
     }
 
-    void addBlock(SegmentReader segment) {
+    void addBlock(SegmentReader segment, @Nullable LongPredicate prefixFilter) {
         int length = segment.getRawLength();
         segment.readBlock(reserveData(length), dataLength);
-        indexEntries(length);
+        indexEntries(prefixFilter == null ? length : filterEntries(length, prefixFilter));
+    }
+
+    /**
+     * Compacts the {@code length} bytes after the batch's entries, and returns their new length.
+     */
+    private int filterEntries(int length, LongPredicate prefixFilter) {
+        byte[] data = buffers.data;
+        int targetOffset = dataLength;
+        for (int offset = dataLength, endOffset; offset < dataLength + length; offset = endOffset) {
+            endOffset = EntryLayout.findEnd(data, offset);
+            if (prefixFilter.test(layout.readPrefix(data, offset))) {
+                System.arraycopy(data, offset, data, targetOffset, endOffset - offset);
+                targetOffset += endOffset - offset;
+            }
+        }
+        return targetOffset - dataLength;
     }
 
     void addEntry(byte[] source, int offset, int length) {

@@ -3,6 +3,7 @@ package io.spotline.execution.shuffle;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SpillFile;
 import io.spotline.execution.task.TaskContext;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,9 @@ public final class EntrySorter {
         batch.addEntry(entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
     }
 
-    void addBlock(SegmentReader segment) {
+    void addBlock(SegmentReader segment, @Nullable LongPredicate prefixFilter) {
         spillIfFull();
-        batch.addBlock(segment);
+        batch.addBlock(segment, prefixFilter);
     }
 
     /** Returns whether more entries would fit both in {@code maxBytes} and in half the budget. */

@@ -3,6 +3,8 @@ package io.spotline.execution.shuffle;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the keys of a shuffle input in sorted order. Buckets are ranges of that order, so
@@ -15,6 +17,7 @@ public final class GroupReader {
     private final EntrySorter sorter;
     private final int endBucket;
     private int nextBucket;
+    private @Nullable LongPredicate prefixFilter;
 
     public GroupReader(TaskContext context, int inputIndex, EntryLayout layout) {
         this.segments = context.openInput(inputIndex);
@@ -25,6 +28,11 @@ public final class GroupReader {
 
     public EntryGroup getGroup() {
         return sorter.getGroup();
+    }
+
+    /** Omits the keys whose prefix fails {@code filter}, from the next unsorted bucket on. */
+    public void setPrefixFilter(LongPredicate filter) {
+        prefixFilter = filter;
     }
 
     /** Moves {@link #getGroup} to the next key. */
@@ -47,7 +55,7 @@ public final class GroupReader {
         do {
             for (SegmentReader segment : segments) {
                 while (segment.hasBlockOf(nextBucket)) {
-                    sorter.addBlock(segment);
+                    sorter.addBlock(segment, prefixFilter);
                 }
             }
             nextBucket++;

@@ -8,9 +8,14 @@ import static io.spotline.execution.operator.OperatorFixtures.createNumbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Dataset;
+import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
 import io.spotline.execution.TestJobs.Result;
+import io.spotline.execution.local.LocalRunner.Options;
+import io.spotline.execution.partition.Compression;
+import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.protocol.message.PartitionInfo;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +93,57 @@ class JoinFilterTest {
 
         assertThat(result.getLines("matches")).isEmpty();
         assertThat(countLeftRecords(result)).isZero();
+    }
+
+    /** The left shuffle has several consumers, so each task of a join filters its own input. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void findsEveryMatchInADatasetThatIsJoinedRepeatedly(boolean hasLongKey) throws Exception {
+        List<Integer> matchCounts = List.of(0, 1, 40, 3000);
+        Job job =
+                pipeline -> {
+                    KeyedDataset<?, Long> left =
+                            keyNumbers(createNumbers(pipeline, LEFT_COUNT, 4), hasLongKey);
+                    for (int matchCount : matchCounts) {
+                        joinNumbers(left, keyNumbers(pipeline.range(matchCount), hasLongKey))
+                                .writeTsv("matches" + matchCount);
+                    }
+                };
+
+        Result result = runAtBothBudgets(job);
+
+        assertThat(runJob(job, LARGE_BUDGET).outputs()).isEqualTo(result.outputs());
+        for (int matchCount : matchCounts) {
+            assertLines(result, "matches" + matchCount, LongStream.range(0, matchCount).boxed());
+        }
+    }
+
+    @Test
+    void spillsNoFrequentKeyWithoutAMatch() throws Exception {
+        // A task reaches its bucket after the first sample of keys, and before the last right key.
+        EntryLayout layout = new EntryLayout(true, true, false);
+        long frequentKey =
+                LongStream.iterate(1, key -> key + 2)
+                        .filter(key -> layout.computePrefix(key) >> 60 == 2)
+                        .findFirst()
+                        .orElseThrow();
+        Job job =
+                pipeline -> {
+                    KeyedDataset<Long, Long> left =
+                            createNumbers(pipeline, 80_000, 4)
+                                    .keyByLong(number -> number % 2 == 0 ? number : frequentKey);
+                    KeyedDataset<Long, Long> right =
+                            pipeline.range(20).keyByLong(number -> 2 * number);
+                    left.semiJoin(right).writeTsv("first");
+                    left.semiJoin(right).writeTsv("second");
+                };
+
+        Result result = runJob(job, new Options(1, 1 << 20, Compression.NONE));
+
+        assertThat(result.getLines("second")).hasSize(20);
+        assertThat(result.partitions())
+                .filteredOn(info -> info.getKey().getStageIndex() >= 2)
+                .allMatch(info -> info.getSpilledBytes() == 0);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.spotline.execution.operator;
 import static io.spotline.execution.TestJobs.createDataset;
 import static io.spotline.execution.TestJobs.runAtBothBudgets;
 import static io.spotline.execution.operator.OperatorFixtures.assertLines;
+import static io.spotline.execution.operator.OperatorFixtures.createNumbers;
 import static io.spotline.execution.operator.OperatorFixtures.generateRows;
 import static io.spotline.execution.operator.OperatorFixtures.keyRows;
 import static java.util.stream.Collectors.groupingBy;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,11 +43,32 @@ class SharedCombinerTest {
                 .allMatch(recordCount -> recordCount <= 3);
     }
 
+    @Test
+    void addsLittleToTheShuffleOfKeysThatDoNotRepeat() throws Exception {
+        int rowCount = 100_000;
+        Result result =
+                runAtBothBudgets(
+                        pipeline -> {
+                            KeyedDataset<Long, Long> numbers =
+                                    createNumbers(pipeline, rowCount, 1).keyByLong(n -> n);
+                            numbers.reduceByKey(Long::sum).writeTsv("sums");
+                            numbers.reduceByKey(Long::max).writeTsv("maxima");
+                        });
+
+        assertLines(result, "maxima", LongStream.range(0, rowCount).boxed());
+        // Without a combiner, an entry has 9 bytes.
+        assertThat(result.partitions().getFirst().getRawBytes()).isLessThan(11L * rowCount);
+    }
+
     /** With 1,000,000 keys, the combiner bypasses its table. */
     @ParameterizedTest
     @CsvSource({"COMPONENT,7", "STRING,1000", "DERIVED_LONG,1000000"})
     void keepsTheValueOrderOfEachAggregation(KeyKind kind, int keyCount) throws Exception {
         List<Row> rows = generateRows(new Random(keyCount), 40_000, keyCount);
+        if (keyCount > rows.size()) {
+            // Each key then occurs in the table of one task, and in the bypass of another.
+            rows.replaceAll(row -> new Row(row.id(), row.id() % 9000, row.rank(), row.text()));
+        }
         Comparator<Row> order = Comparator.comparingInt(Row::rank);
 
         Result result =
