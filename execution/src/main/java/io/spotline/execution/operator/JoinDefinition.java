@@ -26,6 +26,11 @@ public record JoinDefinition<T, U, R>(
         return mapUnmatched == null;
     }
 
+    /** Returns whether only the existence of a match matters, as for a semi or anti join. */
+    public boolean usesOnlyRightKeys() {
+        return usesFirstMatchOnly || joinPair == null;
+    }
+
     /** Returns whether the results are those of each pair by itself. */
     public boolean isInner() {
         return ignoresUnmatched() && !usesFirstMatchOnly;

@@ -199,10 +199,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         // Only a single task per key can emit its results in a value order.
         Operation keyed =
                 key.valueOrder() == null
-                        ? new Operation.Join(
-                                reader,
-                                join.ignoresUnmatched(),
-                                join.isInner() && right.key.valueOrder() == null)
+                        ? new Operation.Join(reader, join, right.key.valueOrder() != null)
                         : new Operation.Keyed(reader);
         return graph.addDataset(kind, keyed, resultType, List.of(shuffle, right.shuffle));
     }

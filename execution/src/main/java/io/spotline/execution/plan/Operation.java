@@ -1,6 +1,7 @@
 package io.spotline.execution.plan;
 
 import io.spotline.execution.operator.Aggregation;
+import io.spotline.execution.operator.JoinDefinition;
 import io.spotline.execution.operator.KeyDefinition;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
@@ -56,10 +57,9 @@ sealed interface Operation {
     /**
      * Treats each left record alone, so several tasks can share the left records of a key.
      *
-     * @param ignoresUnmatched whether a left record without a match has no result
-     * @param isRightDivisible whether several tasks can share the right records of a key instead
+     * @param hasRightOrder whether the right values of a key have a value order
      */
-    record Join(StageReader<?> reader, boolean ignoresUnmatched, boolean isRightDivisible)
+    record Join(StageReader<?> reader, JoinDefinition<?, ?, ?> definition, boolean hasRightOrder)
             implements Operation {}
 
     record Aggregate(Aggregation<?, ?, ?, ?> aggregation) implements Operation {}

@@ -217,6 +217,11 @@ final class Planner {
                         .allMatch(other -> other.operation instanceof Operation.Aggregate)) {
             output = planSharedCombiner(plan.consumers.reversed());
             plan.isCombined = true;
+        } else if (isOptimized
+                && key.valueOrder() == null
+                && plan.consumers.stream().allMatch(other -> usesOnlyKeys(other, node))) {
+            // Its entries are those of a plain shuffle, without most repetitions of a key.
+            output = Aggregation.defineReduce(key, (first, _) -> first).createCombiner(node.name);
         }
         StageBuilder stage = continueStage(node.parents.getFirst());
         // A join divides its frequent keys by the heavy buckets of whole partitions.
@@ -224,6 +229,12 @@ final class Planner {
             stage.allowRuns(plan.isCombined);
         }
         plan.stageIndex = addShuffleStage(stage, node, output);
+    }
+
+    private static boolean usesOnlyKeys(Node consumer, Node shuffle) {
+        return consumer.operation instanceof Operation.Join join
+                && join.definition().usesOnlyRightKeys()
+                && consumer.parents.getFirst() != shuffle;
     }
 
     @SuppressWarnings("unchecked") // The aggregations of one shuffle have its types.
@@ -255,7 +266,7 @@ final class Planner {
         return isOptimized
                 && consumers.size() == 1
                 && consumers.getFirst().operation instanceof Operation.Join join
-                && join.ignoresUnmatched()
+                && join.definition().ignoresUnmatched()
                 && consumers.getFirst().parents.getFirst() == shuffle;
     }
 
@@ -278,7 +289,8 @@ final class Planner {
         StageBuilder stage = readShuffles(node, join.reader());
         stage.stage
                 .setDivisibleRanges(true)
-                .setDivisibleRightInput(isOptimized && join.isRightDivisible());
+                .setDivisibleRightInput(
+                        isOptimized && join.definition().isInner() && !join.hasRightOrder());
         return stage;
     }
 

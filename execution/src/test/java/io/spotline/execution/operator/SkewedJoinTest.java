@@ -136,6 +136,28 @@ class SkewedJoinTest {
     }
 
     @Test
+    void shufflesAFrequentRightKeyOfSemiAndAntiJoinsOncePerTask() throws Exception {
+        Result result =
+                runAtBothBudgets(
+                        pipeline -> {
+                            KeyedDataset<Long, Long> right =
+                                    pipeline.range(30_000).keyByLong(number -> number % 2);
+                            KeyedDataset<Long, Long> left =
+                                    pipeline.range(6).keyByLong(number -> number / 2);
+                            left.semiJoin(right).writeTsv("semi");
+                            left.antiJoin(right).writeTsv("anti");
+                            left.semiJoin(left).writeTsv("self");
+                        });
+
+        assertThat(result.getLines("semi")).containsExactlyInAnyOrder("0", "1", "2", "3");
+        assertThat(result.getLines("anti")).containsExactly("4", "5");
+        assertThat(result.getLines("self")).hasSize(6);
+        assertThat(result.partitions())
+                .map(PartitionInfo::getRecordCount)
+                .allMatch(recordCount -> recordCount <= 6);
+    }
+
+    @Test
     void keepsTheValueOrderOfAFrequentKey() throws Exception {
         Result result =
                 runAtBothBudgets(
