@@ -32,8 +32,12 @@ class JvmStateIT extends WorkerFaultFixture {
         String outputUri = TestCluster.OUTPUT_URI + "-" + UUID.randomUUID();
         Map<String, String> arguments =
                 Map.of("action", action.name(), "count", String.valueOf(lineCount));
+        // A striped attempt publishes runs long before it ends.
+        String policy = action == Action.SHUFFLE_SLOWLY ? "adaptive-grid" : "lineage";
         return new Submission(
-                cluster.submitJob(JvmStateJob.class, arguments, outputUri), outputUri, lineCount);
+                cluster.submitJob(JvmStateJob.class, arguments, outputUri, policy),
+                outputUri,
+                lineCount);
     }
 
     /** Returns once a task of the job waits for {@link #releaseAction}. */
@@ -127,6 +131,21 @@ class JvmStateIT extends WorkerFaultFixture {
         releaseAction(Action.NONE);
         assertOutput(otherJob, DEFAULT_LINE);
         assertOutput(changingJob, "01 Jan. 00:00 1.234,5 UTF-8 null");
+    }
+
+    @Test
+    void publishesNoRunAfterAChangeByReflection() throws Exception {
+        cluster = new TestCluster(directory, getClass().getSimpleName(), 3, 2);
+        awaitWorkerCount(3);
+        submitHeldAction(Action.CHANGE_BY_REFLECTION_AND_WAIT, 1);
+        Submission otherJob = submitHeldAction(Action.SHUFFLE_SLOWLY, 100_000);
+
+        releaseAction(Action.CHANGE_BY_REFLECTION_AND_WAIT);
+
+        // No attempt of either job ends before the next release.
+        awaitLogMessage(otherJob, "a change of the default locale");
+        releaseAction(Action.SHUFFLE_SLOWLY);
+        assertOutput(otherJob, DEFAULT_LINE);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.spotline.system.jobs;
 
+import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import java.nio.charset.Charset;
@@ -31,6 +32,9 @@ public final class JvmStateJob implements Job {
         CHANGE_IN_DEFINE,
         CHANGE_IN_TASK_AND_RESTORE,
         CHANGE_BY_REFLECTION,
+        CHANGE_BY_REFLECTION_AND_WAIT,
+        /** Slow instead of waiting while the gate exists, and followed by a shuffle. */
+        SHUFFLE_SLOWLY,
         LOAD_LIBRARY,
         LOAD_LIBDEFLATE,
         LIST_DRIVERS,
@@ -51,31 +55,48 @@ public final class JvmStateJob implements Job {
             Runtime.getRuntime().halt(137);
         }
         Path gate = control.resolve("gate-" + action);
-        pipeline.range(Long.parseLong(pipeline.getArgument("count")))
-                .map(
-                        String.class,
-                        _ -> {
-                            control.resolve("started-" + action).toFile().mkdir();
-                            while (Files.exists(gate) && !Thread.currentThread().isInterrupted()) {
-                                LockSupport.parkNanos(10_000_000);
-                            }
-                            try {
-                                return performAction(action, control);
-                            } catch (Exception e) {
-                                throw new IllegalStateException(e);
-                            }
-                        })
+        Dataset<String> lines =
+                pipeline.range(Long.parseLong(pipeline.getArgument("count")))
+                        .map(
+                                String.class,
+                                _ -> {
+                                    control.resolve("started-" + action).toFile().mkdir();
+                                    if (action != Action.SHUFFLE_SLOWLY) {
+                                        waitUntilAbsent(gate);
+                                    } else if (Files.exists(gate)) {
+                                        LockSupport.parkNanos(50_000_000);
+                                    }
+                                    try {
+                                        return performAction(action, control);
+                                    } catch (Exception e) {
+                                        throw new IllegalStateException(e);
+                                    }
+                                });
+        (action == Action.SHUFFLE_SLOWLY ? lines.repartition() : lines)
                 .writeText("lines", line -> line);
+    }
+
+    private static void waitUntilAbsent(Path gate) {
+        while (Files.exists(gate) && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    private static void changeLocaleByReflection() throws ReflectiveOperationException {
+        Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.GERMANY);
     }
 
     private static String performAction(Action action, Path control) throws Exception {
         switch (action) {
-            case NONE, CHANGE_IN_DEFINE, KILL_IN_INITIALIZER -> {}
+            case NONE, SHUFFLE_SLOWLY, CHANGE_IN_DEFINE, KILL_IN_INITIALIZER -> {}
             case CHANGE_IN_TASK_AND_RESTORE -> {
                 return Settings.describeChangedState();
             }
-            case CHANGE_BY_REFLECTION ->
-                    Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.GERMANY);
+            case CHANGE_BY_REFLECTION -> changeLocaleByReflection();
+            case CHANGE_BY_REFLECTION_AND_WAIT -> {
+                changeLocaleByReflection();
+                waitUntilAbsent(control.resolve("gate-" + Action.SHUFFLE_SLOWLY));
+            }
             case LOAD_LIBRARY -> Libraries.loadLibrary(control.resolve("library.so"));
             case LOAD_LIBDEFLATE -> Libraries.loadLibdeflate();
             case LIST_DRIVERS -> {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PieceExchange implements RangeEnvironment {
     private final FetchContext context;
+    private final JvmOwnership ownership;
 
     private final WorkerJob job;
     private final TaskSpec spec;
@@ -73,6 +74,7 @@ final class PieceExchange implements RangeEnvironment {
             SourceInput source,
             Listener listener) {
         context = services.fetchContext();
+        ownership = services.ownership();
 
         slotCount = services.slots().getSlotCount();
         this.job = job;
@@ -122,6 +124,7 @@ final class PieceExchange implements RangeEnvironment {
     }
 
     private void reportPiece(PartitionInfo piece, Path file) {
+        ownership.verifySettings(spec.getKey().getJobId());
         try {
             PartitionInfo stored = outputs.storeFile(piece, file);
             if (job.isEnded()) {
