@@ -17,6 +17,7 @@ import io.spotline.scheduler.state.TaskFailures;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public final class FailureHandler {
 
     /** Longer than a crashed worker needs to restart and to report the task that crashed it. */
     private static final long REPEATED_LOSS_DELAY_MICROS = 3_000_000;
+
+    /** The machines that have left within about {@link #MIN_WORKER_FAULT_MICROS}. */
+    private final Map<String, Long> lossMicrosByMachineId = new HashMap<>();
 
     private final Fleet fleet;
     private final JobProgress progress;
@@ -101,8 +105,8 @@ public final class FailureHandler {
         // After a loss, only a broken worker may remain until the replacements register.
         boolean expectsWorkers =
                 (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
-                        && outbox.getNowMicros() - failures.firstTaskFaultMicros
-                                < MIN_WORKER_FAULT_MICROS;
+                        && (isRecent(failures.firstTaskFaultMicros)
+                                || hasLostUntriedMachine(failures));
         // Repeated faults on one worker can be that worker's own.
         boolean isConfirmed =
                 failures.taskFaultMachineIds.size() >= MAX_TASK_FAULT_COUNT
@@ -116,6 +120,23 @@ public final class FailureHandler {
         if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
             failJob(task, failure, faultCount);
         }
+    }
+
+    private boolean isRecent(long timeMicros) {
+        return outbox.getNowMicros() - timeMicros < MIN_WORKER_FAULT_MICROS;
+    }
+
+    private boolean hasLostUntriedMachine(TaskFailures failures) {
+        return lossMicrosByMachineId.entrySet().stream()
+                .anyMatch(
+                        loss ->
+                                isRecent(loss.getValue())
+                                        && !failures.taskFaultMachineIds.contains(loss.getKey()));
+    }
+
+    public void removeWorker(WorkerState worker) {
+        lossMicrosByMachineId.values().removeIf(lossMicros -> !isRecent(lossMicros));
+        lossMicrosByMachineId.put(worker.machineId, outbox.getNowMicros());
     }
 
     private void countWorkerFault(Task task, WorkerState worker, Failure failure) {

@@ -151,6 +151,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         }
         fleet.removeWorker(worker);
         health.removeWorker(worker);
+        failures.removeWorker(worker);
         accountant.updatePriceSum();
         locations.removeWorker(worker);
         jobsById.values().forEach(job -> job.failuresByWorker.remove(worker));

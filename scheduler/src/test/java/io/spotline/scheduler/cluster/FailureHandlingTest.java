@@ -241,6 +241,26 @@ class FailureHandlingTest {
     }
 
     @Test
+    void waitsForReplacementsAfterALossThatFollowsTheFirstFaults() {
+        startJob(2, 1);
+        cluster.removeWorker(2);
+        for (int step = 0; step < 3; step++) {
+            cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+            cluster.advanceTime(4_000_000);
+        }
+        cluster.addWorker(3, 1);
+        cluster.advanceTime(10_000_000);
+
+        cluster.removeWorker(3);
+        cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+
+        assertThat(cluster.findFailure()).isEmpty();
+        cluster.advanceTime(15_000_000);
+        cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
+        assertThat(cluster.findFailure()).isPresent();
+    }
+
+    @Test
     void countsARestartedBrokenWorkerOnce() {
         startJob(1, 1);
 
