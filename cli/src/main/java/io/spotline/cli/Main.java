@@ -17,6 +17,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -28,6 +29,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // The machine's locale would otherwise format the numbers in logs, tables and object names.
+        Locale.setDefault(Locale.US);
         System.exit(
                 createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }

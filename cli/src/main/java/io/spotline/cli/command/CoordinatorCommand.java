@@ -5,7 +5,6 @@ import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
-import io.spotline.execution.jvm.JvmSettings;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.storage.StorageUris;
@@ -74,8 +73,6 @@ final class CoordinatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // The machine's locale would otherwise format the numbers in logs and errors.
-        JvmSettings.applyJobDefaults();
         CoordinatorConfig config =
                 new CoordinatorConfig(
                         MemberOptions.requireOption("--address", address),

@@ -83,7 +83,10 @@ public final class JvmStateJob implements Job {
     }
 
     private static void changeLocaleByReflection() throws ReflectiveOperationException {
-        Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.GERMANY);
+        // The method name is computed, so the class file does not reveal the call.
+        Locale.class
+                .getMethod(String.join("", "set", "Default"), Locale.class)
+                .invoke(null, Locale.GERMANY);
     }
 
     private static String performAction(Action action, Path control) throws Exception {

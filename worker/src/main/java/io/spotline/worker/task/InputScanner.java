@@ -166,13 +166,12 @@ final class InputScanner implements AttemptDivider.Host {
                         () -> {
                             Outcome<T> outcome =
                                     Outcome.captureOutcome(scan.createStep(environment));
-                            services.getLoop()
-                                    .postAction(
-                                            () -> {
-                                                retained.forEach(InputFetch::releaseFetch);
-                                                listener.accept(outcome);
-                                                job.removeAttempt();
-                                            });
+                            job.postResult(
+                                    () -> {
+                                        retained.forEach(InputFetch::releaseFetch);
+                                        listener.accept(outcome);
+                                        job.removeAttempt();
+                                    });
                         });
     }
 }

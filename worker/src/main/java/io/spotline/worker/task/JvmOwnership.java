@@ -16,6 +16,9 @@ import java.util.Set;
  * runs every job. Confined to the worker loop.
  */
 public final class JvmOwnership {
+    private static final String SETTINGS_CHANGE =
+            "a change of the default locale, the default time zone or a system property";
+
     private final Supervisor supervisor;
     private final LeakMonitor leaks;
     private final EventSink events;
@@ -86,6 +89,10 @@ public final class JvmOwnership {
                         .setIsGranted(isClaimable(jobId))
                         .build();
         if (request.getIsGranted()) {
+            // An owner's settings are not compared, and a removed job's thread can have set them.
+            if (hasRemovedJob && hasChangedSettings()) {
+                restartJvm(SETTINGS_CHANGE);
+            }
             ownerJobId = jobId;
             updateCrashRecord();
         } else {
@@ -115,17 +122,18 @@ public final class JvmOwnership {
      * reveal, such as those by reflection, and ends the JVM if another job may have made them.
      */
     void verifySettings(long jobId) {
-        if (!supervisor.isPresent()
-                || ownerJobId != 0
-                || initialSettings.equals(JvmSettings.captureSettings())) {
+        if (!supervisor.isPresent() || ownerJobId != 0 || !hasChangedSettings()) {
             return;
         }
-        String cause = "a change of the default locale, the default time zone or a system property";
-        if (hasRemovedJob || !isClaimable(jobId)) {
-            restartJvm(cause);
+        if (isClaimable(jobId)) {
+            claimJvm(jobId, "it has made " + SETTINGS_CHANGE);
         } else {
-            claimJvm(jobId, "it has made " + cause);
+            restartJvm(SETTINGS_CHANGE);
         }
+    }
+
+    private boolean hasChangedSettings() {
+        return !initialSettings.equals(JvmSettings.captureSettings());
     }
 
     /** Ends the JVM if another job may have filled the heap, so that the failure does not count. */

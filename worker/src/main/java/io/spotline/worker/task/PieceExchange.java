@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PieceExchange implements RangeEnvironment {
     private final FetchContext context;
-    private final JvmOwnership ownership;
 
     private final WorkerJob job;
     private final TaskSpec spec;
@@ -74,7 +73,6 @@ final class PieceExchange implements RangeEnvironment {
             SourceInput source,
             Listener listener) {
         context = services.fetchContext();
-        ownership = services.ownership();
 
         slotCount = services.slots().getSlotCount();
         this.job = job;
@@ -115,7 +113,7 @@ final class PieceExchange implements RangeEnvironment {
         excludeNanos(nanos);
         PartitionInfo piece =
                 info.toBuilder().setComputeMicros(TimeUnit.NANOSECONDS.toMicros(nanos)).build();
-        context.loop().postAction(() -> reportPiece(piece, file));
+        job.postResult(() -> reportPiece(piece, file));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the slot's thread writes.
@@ -124,7 +122,6 @@ final class PieceExchange implements RangeEnvironment {
     }
 
     private void reportPiece(PartitionInfo piece, Path file) {
-        ownership.verifySettings(spec.getKey().getJobId());
         try {
             PartitionInfo stored = outputs.storeFile(piece, file);
             if (job.isEnded()) {

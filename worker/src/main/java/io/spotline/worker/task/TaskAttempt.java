@@ -266,7 +266,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                                 environment.runStep(
                                                         () -> code.runTask(spec, environment))));
         long slotMicros = measureSlotMicros();
-        loop.postAction(() -> finishComputing(outcome, slotMicros));
+        job.postResult(() -> finishComputing(outcome, slotMicros));
     }
 
     private void reportStart() {
@@ -371,7 +371,6 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     }
 
     private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
-        services.ownership().verifySettings(spec.getKey().getJobId());
         computeMicros = slotMicros;
         releaseInputs();
         if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK

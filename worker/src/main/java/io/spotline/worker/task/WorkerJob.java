@@ -132,6 +132,20 @@ final class WorkerJob {
         }
     }
 
+    /**
+     * Runs {@code resultHandler} on the loop, unless the JVM's settings may have changed the
+     * result. Job threads must pass every result of job code this way: a partition, piece, run,
+     * extract, sink part, position count, loaded job or failure.
+     */
+    void postResult(Runnable resultHandler) {
+        services.getLoop()
+                .postAction(
+                        () -> {
+                            services.ownership().verifySettings(getDefinition().getJobId());
+                            resultHandler.run();
+                        });
+    }
+
     JobDefinition getDefinition() {
         return start.getDefinition();
     }
@@ -170,7 +184,7 @@ final class WorkerJob {
                                                                 installer.installJob(
                                                                         this::claimJvm)));
                         loadThread = null;
-                        services.getLoop().postAction(() -> finishLoading(outcome));
+                        postResult(() -> finishLoading(outcome));
                     });
         }
     }
@@ -208,7 +222,6 @@ final class WorkerJob {
             loadSuspect = null;
         }
         isLoading = false;
-        services.ownership().verifySettings(getDefinition().getJobId());
         if (outcome instanceof Outcome.Succeeded<LoadedJob>(LoadedJob job)) {
             loadedJob = job;
         } else {
