@@ -9,10 +9,19 @@ import io.spotline.api.MalformedRecordException;
  * @param columnCount from the header or, without one, from the record type
  */
 record CsvLayout(CsvOptions options, int columnCount) {
-    /** Spreadsheets save an empty row as separators alone. */
     boolean skipsRow(CsvRows row) {
-        return (row.countFilledFields() == 0 && (options.hasHeader() || row.getFieldCount() == 1))
+        return (row.countFilledFields() == 0
+                        && (skipsEmptyRows() || (row.getFieldCount() == 1 && !row.containsQuote())))
                 || (row.getFieldCount() != columnCount && row.isBlank());
+    }
+
+    /**
+     * Spreadsheets save an empty row as separators alone. With a null marker, it is a record of
+     * empty strings, except as the padding between sections.
+     */
+    private boolean skipsEmptyRows() {
+        return options.hasHeader()
+                && (options.nullMarker().isEmpty() || options.section().isPresent());
     }
 
     boolean hasExpectedColumns(CsvRows row) {

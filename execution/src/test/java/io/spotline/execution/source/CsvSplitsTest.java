@@ -139,6 +139,33 @@ class CsvSplitsTest {
     }
 
     @Test
+    void keepsRowsOfEmptyValuesWithNullMarker() throws IOException {
+        record Name(String a) {}
+        CsvOptions options = CsvOptions.DEFAULT.withNullMarker("NA");
+
+        assertThat(
+                        new InMemoryObject("a,b\n,\n\n\"\",\"\"\nNA,NA\n")
+                                .readRecords(new CsvFormat<>(Pair.class, options), 3))
+                .containsExactly(new Pair("", ""), new Pair("", ""), new Pair(null, null));
+        assertThat(
+                        new InMemoryObject("a\n\"\"\n\nx\n")
+                                .readRecords(new CsvFormat<>(Name.class, options), 3))
+                .containsExactly(new Name(""), new Name("x"));
+    }
+
+    @Test
+    void keepsQuotedEmptyValueOfSingleColumnWithoutHeader() throws IOException {
+        record Name(String a) {}
+
+        assertThat(
+                        new InMemoryObject("\"\"\n\nx\n")
+                                .readRecords(
+                                        new CsvFormat<>(
+                                                Name.class, CsvOptions.DEFAULT.withoutHeader())))
+                .containsExactly(new Name(null), new Name("x"));
+    }
+
+    @Test
     void parsesDoublesAsTheJdkDoes() throws IOException {
         record Measurement(double value) {}
         Random random = new Random(1);
