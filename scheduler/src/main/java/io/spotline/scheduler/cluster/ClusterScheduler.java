@@ -161,7 +161,7 @@ public final class ClusterScheduler implements Scheduler {
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
-        GridPlacement gridPlacement = new GridPlacement(fleet);
+        GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
         shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, outbox);
         shardAdoption = new ShardAdoption(jobsById, shards, gridPlacement);
         layouts = new LayoutPolicy(fleet, copyCosts, shardRepairer, outbox);

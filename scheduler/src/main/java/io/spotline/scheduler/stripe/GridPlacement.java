@@ -3,6 +3,7 @@ package io.spotline.scheduler.stripe;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.GridPosition;
 import io.spotline.scheduler.state.GridRow;
+import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
@@ -32,7 +33,10 @@ public final class GridPlacement {
     /** Workers refuse shards at 80% of their disk budget. */
     private static final double MAX_DISK_FRACTION = 0.7;
 
+    private static final long WARM_UP_MICROS = 20_000_000;
+
     private final Fleet fleet;
+    private final Outbox outbox;
     private final Set<WorkerState> placedWorkers = new HashSet<>();
 
     /** Row by row. */
@@ -42,8 +46,9 @@ public final class GridPlacement {
     private int rowCount;
     private int fleetCursor;
 
-    public GridPlacement(Fleet fleet) {
+    public GridPlacement(Fleet fleet, Outbox outbox) {
         this.fleet = fleet;
+        this.outbox = outbox;
     }
 
     public static int chooseColumnCount(int workerCount) {
@@ -160,6 +165,11 @@ public final class GridPlacement {
                 (double) (index % columnCount) / columnCount);
     }
 
+    /** Returns whether {@code worker} is probably still compiling its data path. */
+    boolean isCold(WorkerState worker) {
+        return outbox.getNowMicros() - worker.startMicros < WARM_UP_MICROS;
+    }
+
     private static boolean canRelay(WorkerState worker) {
         return worker.isRegistered && worker.isHealthy() && !worker.isDraining;
     }
@@ -176,16 +186,21 @@ public final class GridPlacement {
                         ? shardIndex * columnCount / row.grid.columnCount
                         : (parityIndex + row.index * StageGrid.countBaseParityShards(columnCount))
                                 % columnCount;
+        // Readers wait for the stripes of a completed stage, and a new JVM would serve them slowly.
+        boolean prefersWarm = parityIndex < 0 && row.grid.stage.isCompleted();
+        Comparator<WorkerState> order =
+                Comparator.<WorkerState, Boolean>comparing(worker -> prefersWarm && isCold(worker))
+                        .thenComparingInt(worker -> worker.cells.size());
         WorkerState choice = null;
         for (int offset = 0; offset < rowCount; offset++) {
             WorkerState worker = positions[(firstRow + offset) % rowCount * columnCount + column];
             if (worker == null || !acceptsCell(worker, row)) {
                 continue;
             }
-            if (offset == 0) {
+            if (offset == 0 && !(prefersWarm && isCold(worker))) {
                 return worker;
             }
-            choice = choice == null || worker.cells.size() < choice.cells.size() ? worker : choice;
+            choice = choice == null || order.compare(worker, choice) < 0 ? worker : choice;
         }
         return choice != null ? choice : chooseAnyRelay(row);
     }

@@ -252,7 +252,8 @@ public final class ShardRepairer {
                                 canDecode(worker, file)
                                         && countDecodings(worker) < MAX_DECODINGS_PER_WORKER)
                 .min(
-                        Comparator.comparingInt(this::countDecodings)
+                        Comparator.comparing(placement::isCold)
+                                .thenComparingInt(this::countDecodings)
                                 .thenComparingLong(WorkerState::getUsedBytes));
     }
 
