@@ -41,7 +41,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "train", hidden = true)
 final class TrainCommand implements Callable<Integer> {
     private static final int COORDINATOR_COUNT = 3;
-    private static final int WORKER_COUNT = 2;
+    private static final int WORKER_COUNT = 3;
     private static final int FILE_COUNT = 4;
     private static final int LINE_COUNT = 20_000;
     private static final int ORDER_COUNT = 400_000;
@@ -82,6 +82,14 @@ final class TrainCommand implements Callable<Integer> {
                 "--output=s3://training/output",
                 "--policy=checkpoint-all",
                 "--min-workers=" + WORKER_COUNT,
+                "--wait");
+        runCommand(
+                "submit",
+                Installation.getExamplesJar().toString(),
+                "io.spotline.examples.WordCount",
+                "--input=s3://training/input/*",
+                "--output=s3://training/striped-output",
+                "--policy=adaptive-grid",
                 "--wait");
         replaceCoordinator();
         runCommand(
@@ -149,10 +157,15 @@ final class TrainCommand implements Callable<Integer> {
         }
         List<String> endpoints =
                 addresses.stream().map(CoordinatorAddress::getWorkerEndpoint).toList();
-        Worker.start(
-                WorkerConfig.createBuilder(endpoints, directory.resolve("worker"), credentials)
-                        .setSlotCount(1)
-                        .buildConfig());
+        // One peer uses TLS, as peers on other machines do.
+        for (boolean usesTls : List.of(false, true)) {
+            Worker.start(
+                    WorkerConfig.createBuilder(
+                                    endpoints, directory.resolve("worker-" + usesTls), credentials)
+                            .setSlotCount(1)
+                            .setLoopbackTlsEnabled(usesTls)
+                            .buildConfig());
+        }
         connectionArguments.add("--credentials=" + credentials.getDirectory());
         connectionArguments.add(
                 addresses.stream()
