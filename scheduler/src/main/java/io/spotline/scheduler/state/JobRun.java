@@ -207,7 +207,7 @@ public final class JobRun {
         for (StageReport report : record.getStagesList()) {
             StageRun stage = stages.get(report.getStageIndex());
             stage.counters.inheritReport(report);
-            stage.copies.stripeCount = report.getStripeCount();
+            stage.copies.setStripeCount(report.getStripeCount());
         }
     }
 

@@ -31,6 +31,10 @@ public final class StageCopies {
     /** The time between the runs of one attempt; 0 if it writes one. */
     public long runIntervalMicros;
 
+    public void setStripeCount(int stripeCount) {
+        this.stripeCount = stripeCount;
+    }
+
     /** Returns the number of workers without a notice that should hold each whole file. */
     int getHolderTarget() {
         return grid == null ? targetCount : Math.min(1, targetCount);

@@ -63,7 +63,7 @@ public final class ShardCatalog {
     StageGrid createGrid(StageRun stage, int columnCount) {
         StageGrid grid = new StageGrid(stage, columnCount);
         stage.copies.grid = grid;
-        stage.copies.stripeCount = columnCount;
+        stage.copies.setStripeCount(columnCount);
         changedFilesByGrid.put(grid, new LinkedHashSet<>());
         return grid;
     }
