@@ -39,10 +39,25 @@ class ConsistentDefinitionIT {
         assertThat(directory.resolve("output")).doesNotExist();
     }
 
+    @Test
+    void failsJobWithRandomSaltInATaskThatEndsInRuns() throws Exception {
+        Launcher.Result result =
+                runJob(SaltedJoinJob.class, "--arg=salt=late", "--arg=shuffle=runs", "--workers=2")
+                        .expectExitCode(1);
+
+        assertThat(result.output() + result.errors()).contains("may hold a random seed");
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"unordered", "ring"})
-    void completesDeterministicJob(String origin) throws Exception {
-        runJob(SaltedJoinJob.class, "--arg=salt=" + origin, "--workers=2").expectExitCode(0);
+    @CsvSource({"unordered, join", "ring, join", "ring, runs"})
+    void completesDeterministicJob(String origin, String shuffle) throws Exception {
+        runJob(
+                        SaltedJoinJob.class,
+                        "--arg=salt=" + origin,
+                        "--arg=shuffle=" + shuffle,
+                        "--workers=2")
+                .expectExitCode(0);
 
         assertThat(TestFiles.concatenateParts(directory.resolve("output")).lines())
                 .hasSize(SaltedJoinJob.ROW_COUNT);

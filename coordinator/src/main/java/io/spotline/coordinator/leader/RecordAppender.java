@@ -5,6 +5,7 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.TenureStart;
@@ -57,7 +58,12 @@ final class RecordAppender {
         if (record.hasCommitDecided()) {
             proposeLogMessage(jobId, "commit decided; publishing the output");
         } else if (record.hasStageCompleted()) {
-            int stageIndex = record.getStageCompleted().getStageIndex();
+            StageCompleted completion = record.getStageCompleted();
+            int stageIndex = completion.getStageIndex();
+            int taskCount =
+                    completion.getTaskIndexesCount() == 0
+                            ? completion.getDigestsCount()
+                            : completion.getTaskIndexesList().getLast() + 1;
             String stageName =
                     member.getState()
                             .findActiveSubmission(jobId)
@@ -69,10 +75,7 @@ final class RecordAppender {
             proposeLogMessage(
                     jobId,
                     "completed stage %d (%s) with %d tasks"
-                            .formatted(
-                                    stageIndex,
-                                    stageName,
-                                    record.getStageCompleted().getDigestsCount()));
+                            .formatted(stageIndex, stageName, taskCount));
         }
     }
 

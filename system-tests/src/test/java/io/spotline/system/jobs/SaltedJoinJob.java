@@ -7,18 +7,22 @@ import java.time.DayOfWeek;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Joins a range with itself on a salted key. The argument {@code salt} selects the salt's origin:
  * {@code define}, {@code initializer} and {@code late} draw it at random, {@code ring} reads a
  * value that is too large to compare, and {@code unordered} derives it from collections whose
- * iteration order differs between processes.
+ * iteration order differs between processes. With {@code shuffle=runs}, it instead groups the
+ * output of one slow task, which the workers divide.
  */
 public final class SaltedJoinJob implements Job {
     public static final int ROW_COUNT = 100;
+    private static final long ROW_DELAY_NANOS = 60_000_000;
 
     private static final class Salts {
         static final long SALT = new Random().nextLong();
@@ -47,6 +51,20 @@ public final class SaltedJoinJob implements Job {
         }
     }
 
+    private static Dataset<Long> createSlowRows(Pipeline pipeline) {
+        return pipeline.range(1)
+                .flatMap(
+                        Long.class,
+                        (_, output) -> LongStream.range(0, ROW_COUNT).forEach(output::emit))
+                .repartition()
+                .map(
+                        Long.class,
+                        number -> {
+                            LockSupport.parkNanos(ROW_DELAY_NANOS);
+                            return number;
+                        });
+    }
+
     @Override
     public void define(Pipeline pipeline) {
         long salt = new Random().nextLong();
@@ -67,6 +85,13 @@ public final class SaltedJoinJob implements Job {
                     case "ring" -> number -> Ring.FIRST.next == Ring.FIRST ? 0 : number;
                     default -> number -> number + numbers.size() + names.size();
                 };
+        if (pipeline.getArgument("shuffle", "join").equals("runs")) {
+            createSlowRows(pipeline)
+                    .keyByLong(getKey)
+                    .groupByKey(Long.class, (_, values, output) -> values.forEach(output::emit))
+                    .writeText("rows", Object::toString);
+            return;
+        }
         Dataset<Long> rows = pipeline.range(ROW_COUNT);
         rows.keyByLong(getKey)
                 .join(rows.keyByLong(getKey), Long.class, (left, _) -> left)
