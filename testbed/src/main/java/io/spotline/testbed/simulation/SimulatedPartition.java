@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
@@ -92,6 +93,13 @@ sealed class SimulatedPartition permits SimulatedPiece {
 
     boolean hasSucceeded() {
         return firstSuccessMicros != Long.MAX_VALUE;
+    }
+
+    /** Returns whether the task has a result, or has the last of the runs that make up one. */
+    boolean hasReachedEnd() {
+        return hasSucceeded()
+                || runsById.values().stream()
+                        .anyMatch(run -> run.hasSucceeded() && run.range.getEnd() == Positions.END);
     }
 
     /** Returns the digest that attempt {@code attemptId} produces. */

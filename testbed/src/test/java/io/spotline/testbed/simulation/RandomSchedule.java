@@ -261,7 +261,7 @@ final class RandomSchedule {
                                 : FailureKind.FAILURE_KIND_FATAL;
                 failAttempts(partition, kind, Integer.MAX_VALUE);
                 job.hasFailureCause = true;
-                if (!partition.hasSucceeded() && !stage.profile.isSink()) {
+                if (!partition.hasReachedEnd() && !stage.profile.isSink()) {
                     defectiveJobs.add(job);
                 }
             }
