@@ -60,6 +60,11 @@ If only that one differs, or a digest is unknown (bounds exceeded, an exception,
 its results, and the leader runs two non-empty tasks of the stage on a second worker. That adds up to one task's duration to such a stage.
 It misses a salt that leaves both sampled outputs equal, and one that differs between successive workers of a fleet of one.
 
+Two executions of a divided task end their runs at different positions, so their digests cannot be compared. A stage that completes with
+an incomplete sample therefore deletes its files with the most records, and their rebuilds, which repeat the range, run on other workers.
+Running the sampled task undivided was rejected: a stage of one long task would run twice at the speed of one slot. A failover between
+the stage's completion and the deletion skips the check.
+
 An initializer that read any other class's non-final field used to be skipped, which hid a salt beside `static int k = 31`. Now it is
 deferred only if the bytecode shows that a task can assign that field, and then the verdict is inconclusive.
 

@@ -4,8 +4,10 @@ import static io.spotline.protocol.message.RunBoundaries.RUN_BOUNDARIES_ANY;
 import static io.spotline.protocol.message.RunBoundaries.RUN_BOUNDARIES_STEPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
+import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.TestJobs.Result;
 import io.spotline.protocol.message.RunBoundaries;
@@ -51,6 +53,24 @@ class RunsTest {
                                                     }
                                                     output.emit(new Row(0, row.value));
                                                 }))),
+        SHARED_COMBINER(
+                RUN_BOUNDARIES_STEPS,
+                rows -> {
+                    KeyedDataset<Long, Row> keyed = groupRows(rows).keyByLong(Row::key);
+                    keyed.topByKey(2, Comparator.comparingLong(row -> (long) row.value % 2))
+                            .writeText("top", Row::toString);
+                    return keyed.reduceByKey(RunsTest::addRows);
+                }),
+        PIPE_BATCHES(
+                RUN_BOUNDARIES_ANY,
+                rows ->
+                        groupRows(
+                                rows.pipe(
+                                                Command.create("wc", "-c").withBatchBytes(100_000),
+                                                Row::toString)
+                                        .map(
+                                                Row.class,
+                                                line -> new Row(0, Long.parseLong(line.strip()))))),
         TIES(
                 RUN_BOUNDARIES_STEPS,
                 rows ->
@@ -106,8 +126,11 @@ class RunsTest {
     }
 
     private static Dataset<Row> sumRows(Dataset<Row> rows) {
-        return rows.keyByLong(Row::key)
-                .reduceByKey((left, right) -> new Row(left.key, left.value + right.value));
+        return rows.keyByLong(Row::key).reduceByKey(RunsTest::addRows);
+    }
+
+    private static Row addRows(Row left, Row right) {
+        return new Row(left.key, left.value + right.value);
     }
 
     private static Result runUndivided(Job job, long combinerStep) throws Exception {
