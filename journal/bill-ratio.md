@@ -46,6 +46,28 @@ runs came afterwards, one each:
 The real pairs are `spotline run --policy lineage` and `spotline run --trace FILE --time-scale 100`, with `spotline trace crash --seed 7411
 --burst-jitter-s 1000`, on one 32-core machine at a load average of 65 to 80. No pair has run on separate machines.
 
+## Stripes
+
+The estimate took all copied bytes for overhead. But a `lineage` run also sends data stripes where they save requests, and reported 1.033
+for itself instead of 1.004. Such stripes now count in `relayed_bytes` and are left out.
+
+- Leaving out all data shards that workers report gave -7.3% in the third row below. Those include the shards that are sent again after a loss,
+  and in the simulator the parity too. Each file now counts once.
+- Checkpoint uploads were not subtracted at all. They now count as half a copy.
+
+Simulated errors of the ratio under `adaptive`, one run each: 12 stages of 25 s on 100 one-core workers, `overlay` network.
+
+| Tasks, and bytes per stage | `lineage` stripes | `crash` seed 1, before | After | No faults, after |
+| --- | --- | --- | --- | --- |
+| 400, 0.4 GB | yes | -2.9% | -3.0% | -0.1% |
+| 400, 4 GB | no | -3.0% | -1.8% | +2.1% |
+| 1,600, 4 GB | yes | -1.2% | -3.8% | +0.1% |
+| 1,600, 16 GB | no | -6.7% | -8.6% | +9.3% |
+
+The scheduler changed between the two `crash` columns; on the later one, the last row was -11% without the uploads. That row misses the limit
+of 5%. Without faults, the estimate ignores the requests that its stripes save. Under `crash`, its fetches take 90 s instead of 13 s, and
+the estimate attributes most of that to the accepted work.
+
 ## What remains
 
 - The error is mostly negative: faults lengthen fetches and tails more than in proportion, and replacements compile their code again.

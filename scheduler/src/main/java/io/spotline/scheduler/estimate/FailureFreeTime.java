@@ -29,9 +29,13 @@ public final class FailureFreeTime {
         if (billedSeconds == 0 || job.usefulMicros == 0) {
             return 1;
         }
-        // Copies take their CPU time evenly from busy and from idle slots.
+        // Protection takes its CPU time evenly from busy and from idle slots. Only one end of an
+        // upload is a worker.
+        double protectionBytes =
+                Math.max(0, counters.getCopiedBytes() - counters.getRelayedBytes())
+                        + counters.getUploadedBytes() / 2;
         double speedFactor =
-                1 - Math.min(0.5, counters.getCopiedBytes() * copySecondsPerByte / billedSeconds);
+                1 - Math.min(0.5, protectionBytes * copySecondsPerByte / billedSeconds);
         if (counters.getRevocationCount() + counters.getRebuiltPartitionCount() == 0) {
             return speedFactor;
         }

@@ -130,23 +130,30 @@ public final class LayoutPolicy {
                 Math.max(
                         stage.layout.getTaskCount(),
                         stage.layout.getRunStep() > 0 ? workerCount : 0);
-        double savedRequestCount =
+        double savedReadCount =
                 readerCount
-                                * (Math.min(workerCount, fileCount)
-                                        - (double) workerCount / columnCount)
-                        - fileCount * shardCount;
+                        * (Math.min(workerCount, fileCount) - (double) workerCount / columnCount);
+        double savedRequestCount = savedReadCount - fileCount * shardCount;
+        double dataSeconds = estimate.storedBytes() * network.secondsPerByte();
         double extraSeconds =
-                estimate.storedBytes() * network.secondsPerByte() * shardCount / columnCount
+                dataSeconds * shardCount / columnCount
                         - savedRequestCount * network.getSecondsPerRequest();
-        boolean isStriped =
-                stage.job.policy == PolicyKind.ADAPTIVE_GRID
-                        ? workerCount >= MIN_FORCED_WORKER_COUNT
-                        : workerCount >= MIN_WORKER_COUNT
-                                && estimate.storedBytes() >= MIN_BYTES_PER_WORKER * workerCount
-                                && extraSeconds
-                                        < (isProtected
-                                                ? MAX_WORK_FRACTION * estimate.workSeconds()
-                                                : 0);
+        boolean isLarge =
+                workerCount >= MIN_WORKER_COUNT
+                        && estimate.storedBytes() >= MIN_BYTES_PER_WORKER * workerCount;
+        stage.copies.isStripedWithoutProtection =
+                isLarge
+                        && dataSeconds
+                                < (savedReadCount - fileCount * columnCount)
+                                        * network.getSecondsPerRequest();
+        boolean isStriped;
+        if (stage.job.policy == PolicyKind.ADAPTIVE_GRID) {
+            isStriped = workerCount >= MIN_FORCED_WORKER_COUNT;
+        } else if (isProtected) {
+            isStriped = isLarge && extraSeconds < MAX_WORK_FRACTION * estimate.workSeconds();
+        } else {
+            isStriped = stage.copies.isStripedWithoutProtection;
+        }
         if (isStriped) {
             shards.startStriping(stage);
             stage.job.addDecision(

@@ -28,6 +28,9 @@ public final class StageCopies {
     /** The column count of the latest {@link #grid}, for reports. */
     public int stripeCount;
 
+    /** Whether data stripes save more in requests than they cost, so that any run sends them. */
+    public boolean isStripedWithoutProtection;
+
     /** The time between the runs of one attempt; 0 if it writes one. */
     public long runIntervalMicros;
 

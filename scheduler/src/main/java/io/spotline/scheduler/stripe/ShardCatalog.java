@@ -1,5 +1,6 @@
 package io.spotline.scheduler.stripe;
 
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.ShardsStored;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.scheduler.lineage.Attempts;
@@ -113,7 +114,6 @@ public final class ShardCatalog {
     }
 
     public void applyShards(StageRun stage, WorkerState sender, ShardsStored event) {
-
         StageGrid grid = stage.copies.grid;
         Partition file = stage.findFile(event.getKey().getPartitionIndex(), event.getDigest());
         if (grid == null || file == null || !file.holders.contains(sender)) {
@@ -137,6 +137,10 @@ public final class ShardCatalog {
     }
 
     Codeword createCodeword(Partition file, GridRow row) {
+        if (file.stage.copies.isStripedWithoutProtection) {
+            JobReport.Builder counters = file.stage.job.counters;
+            counters.setRelayedBytes(counters.getRelayedBytes() + (double) file.storedBytes);
+        }
         Codeword codeword = new Codeword(row, file.storedBytes);
         adoptCodeword(file, codeword);
         return codeword;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
@@ -65,9 +66,26 @@ class BillRatioTest {
                 .isCloseTo(1 + 3.0 / 800, within(1e-4));
     }
 
+    @Test
+    void countsNoStripesOfAnUnprotectedRunAsOverhead() {
+        JobReport report = new Simulation(createChain(100, 3, 1600, 4e9, true)).runJob().report();
+
+        assertThat(report.getCopiedBytes()).isPositive();
+        assertThat(report.getForecast().getBillRatio()).isCloseTo(1 + 3.0 / 800, within(1e-4));
+    }
+
     private static Scenario createChain(int taskCount, boolean isDivisible) {
+        return createChain(WORKER_COUNT, STAGE_COUNT, taskCount, 400e6, isDivisible);
+    }
+
+    private static Scenario createChain(
+            int workerCount,
+            int stageCount,
+            int taskCount,
+            double stageBytes,
+            boolean isDivisible) {
         List<StageProfile> stages = new ArrayList<>();
-        for (int index = 0; index < STAGE_COUNT; index++) {
+        for (int index = 0; index < stageCount; index++) {
             boolean isSource = index == 0;
             stages.add(
                     new StageProfile(
@@ -77,17 +95,17 @@ class BillRatioTest {
                                     : List.of(
                                             JobProfile.createInput(
                                                     index - 1, InputKind.INPUT_KIND_SHUFFLE)),
-                            index == STAGE_COUNT - 1
+                            index == stageCount - 1
                                     ? OutputKind.OUTPUT_KIND_SINK
                                     : OutputKind.OUTPUT_KIND_SHUFFLED,
                             isSource ? taskCount : 0,
                             0,
                             TaskCounts.findRawBytes(taskCount),
-                            400e6,
+                            stageBytes,
                             STAGE_SECONDS
                                     * (isDivisible
-                                            ? WORKER_COUNT
-                                            : Math.min(WORKER_COUNT, taskCount)),
+                                            ? workerCount
+                                            : Math.min(workerCount, taskCount)),
                             0.1,
                             0,
                             DivisionProfile.createDefault(
@@ -98,7 +116,7 @@ class BillRatioTest {
         JobProfile job = new JobProfile("chain", stages);
         return Scenario.createBaseline(
                 isDivisible ? job : job.removeDivision(),
-                new FleetProfile(WORKER_COUNT, 1, 100e9, NetworkProfile.OVERLAY, 1.5, 3),
+                new FleetProfile(workerCount, 1, 100e9, NetworkProfile.OVERLAY, 1.5, 3),
                 StoreProfile.SPLIT,
                 new ControlProfile(0.02, 0, 0.3, 0.04, 0.02, 0.15, 5),
                 3600);
