@@ -37,8 +37,14 @@ sides through the supervisor's restart. All of that is soft state: a new leader 
 
 A JVM that follows another loads a job only for a task, so that a crash in an initializer has a suspect and counts.
 
-Not covered: a change by reflection that is undone within the task; settings that a job's own `defineClass` code makes and undoes; and
-concurrent `LocalRunner` runs in one process. A job's `aws.*` properties also reach the store client of its dedicated worker.
+A class also counts if it has a setter's name as a string and names the setter's class, or if it calls both `System.getProperties` and a
+method that changes a `Properties`. Of the installation's and the examples' 31,246 classes, that raised the matches from 22 to 27, at 20 µs
+per class before and after (measured). The rule does not ask for a reference to the reflection API, which a utility class may hold.
+
+Not covered: a change that is undone before the worker's next result, if the setter's name is computed or is in another class than its
+class's name, if the system `Properties` are changed in a class that did not get them, or if the job's own `defineClass` code makes it.
+For the other JVM-wide methods, such a call is never detected. Only an agent or a JVM per job would close that. Nor are
+concurrent `LocalRunner` runs in one process covered. A job's `aws.*` properties also reach the store client of its dedicated worker.
 
 ## What failed
 
@@ -47,6 +53,9 @@ transient SIGSEGV among three jobs on four workers caused 21 further restarts in
 least loaded, so it was the first to be given away, and it got a new id each time. Its faults counted as those of several workers,
 and failed a healthy job. Now faults count per machine, no job fails while a worker restarts on request, a worker that has failed a job
 moves last, and separation needs a second crash.
+
+The settings were first compared only when a task ended. A divided task stores pieces earlier, and the next JVM adopted them: seeds 13011,
+13012 and 13021 had wrong output. Now `WorkerJob.postResult` compares them for every result that a job's thread passes to the worker loop.
 
 A group can consist of one broken worker, so a group whose machines have all failed exchanges one with another group.
 

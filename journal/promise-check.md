@@ -337,8 +337,8 @@ the first 12 jobs and the fault kinds of every seed below 12000 equals that of `
 
 | # | Violation | Cause | Seeds | Fix |
 | --- | --- | --- | --- | --- |
-| 34 | One broken worker failed a job 0.1 s after the others were killed. | The 15 s of waiting for replacements start at the task's first failure, not at the loss. | 13007 | Open |
-| 35 | **A completed output had about 1,000 of 9,000 rows in another job's locale**, without any fault. | That job changed the locale by reflection. The JVM's settings are compared when a task ends, but not before a piece is stored. With 5 ms per row, 3 of 4 jobs were wrong, and 0 of 8 in a build that also compares there. | 13011, 13012, 13021 | Open |
+| 34 | One broken worker failed a job 0.1 s after the others were killed. | The 15 s of waiting for replacements start at the task's first failure, not at the loss. | 13007 | Fixed: the wait also follows each loss of a machine that has not failed the task |
+| 35 | **A completed output had about 1,000 of 9,000 rows in another job's locale**, without any fault. | That job changed the locale by reflection. The JVM's settings are compared when a task ends, but not before a piece is stored. With 5 ms per row, 3 of 4 jobs were wrong, and 0 of 8 in a build that also compares there. | 13011, 13012, 13021 | Fixed: the settings are compared before every result. The four seeds pass at `e82c5ff`. Since then, the class loader recognizes this job's reflection, so only `JvmStateIT` reaches the comparison. |
 
 - In seed 13007 the fault also repeated at once, and had left the broken worker alone for 17 s. That was not intended, and it now pauses for 4 to 6 s.
 - In seed 13019 a probe was ahead of a divided function, so each range logged it again, which `failover` took for a repeated task. The probe is gone.

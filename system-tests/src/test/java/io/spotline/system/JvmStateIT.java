@@ -134,6 +134,19 @@ class JvmStateIT extends WorkerFaultFixture {
     }
 
     @Test
+    void separatesAJobThatRestoresItsChangeByReflection() throws Exception {
+        startCluster();
+        Submission otherJob = submitHeldAction(Action.NONE, 1);
+
+        Submission changingJob = submitAction(Action.CHANGE_BY_REFLECTION_AND_RESTORE, 1);
+
+        awaitLogMessage(changingJob, "ReflectiveSettings refers to java.util.Locale.setDefault");
+        releaseAction(Action.NONE);
+        assertOutput(otherJob, DEFAULT_LINE);
+        assertOutput(changingJob, "01 Jan. 00:00 1.234,5 UTF-8 null");
+    }
+
+    @Test
     void publishesNoRunAfterAChangeByReflection() throws Exception {
         cluster = new TestCluster(directory, getClass().getSimpleName(), 3, 2);
         awaitWorkerCount(3);

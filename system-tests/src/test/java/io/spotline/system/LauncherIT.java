@@ -7,6 +7,7 @@ import io.spotline.cli.cluster.Installation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,19 @@ class LauncherIT {
                                                 + architecture
                                                 + ".so"))
                 .exists();
+    }
+
+    /** All commands share one entry point, so this also covers the logs of coordinators. */
+    @Test
+    void commandIgnoresTheLocaleOfTheMachine() throws Exception {
+        String output =
+                new Launcher(directory)
+                        .setVariable("SPOTLINE_JVM_OPTIONS", "-Duser.language=ar -Duser.country=EG")
+                        .checkCommand(
+                                "simulate", "--trace=none", "--workers=4", "--data-scale=0.0001")
+                        .output();
+
+        assertThat(output).containsPattern("[0-9]").doesNotContainPattern("\\p{InArabic}|\\?");
     }
 
     private String getCoreCountFlag(String variableName, String value) throws Exception {

@@ -3,6 +3,7 @@ package io.spotline.system.jobs;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import java.lang.reflect.Method;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ public final class JvmStateJob implements Job {
         CHANGE_IN_TASK_AND_RESTORE,
         CHANGE_BY_REFLECTION,
         CHANGE_BY_REFLECTION_AND_WAIT,
+        CHANGE_BY_REFLECTION_AND_RESTORE,
         /** Slow instead of waiting while the gate exists, and followed by a shuffle. */
         SHUFFLE_SLOWLY,
         LOAD_LIBRARY,
@@ -100,6 +102,9 @@ public final class JvmStateJob implements Job {
                 changeLocaleByReflection();
                 waitUntilAbsent(control.resolve("gate-" + Action.SHUFFLE_SLOWLY));
             }
+            case CHANGE_BY_REFLECTION_AND_RESTORE -> {
+                return ReflectiveSettings.describeChangedState();
+            }
             case LOAD_LIBRARY -> Libraries.loadLibrary(control.resolve("library.so"));
             case LOAD_LIBDEFLATE -> Libraries.loadLibdeflate();
             case LIST_DRIVERS -> {
@@ -147,6 +152,17 @@ public final class JvmStateJob implements Job {
             Locale.setDefault(locale);
             TimeZone.setDefault(timeZone);
             System.clearProperty(PROPERTY);
+            return state;
+        }
+    }
+
+    private static final class ReflectiveSettings {
+        static synchronized String describeChangedState() throws ReflectiveOperationException {
+            Method setter = Locale.class.getMethod("setDefault", Locale.class);
+            Locale locale = Locale.getDefault();
+            setter.invoke(null, Locale.GERMANY);
+            String state = describeState();
+            setter.invoke(null, locale);
             return state;
         }
     }
