@@ -11,39 +11,7 @@ import java.util.Map;
 
 /** The rules for stages that run only if a table exceeds the broadcast limit; see plan.proto. */
 public final class ConditionalStages {
-    private static final int SOURCE_BYTES_PER_LIMIT_BYTE = 500;
-    private static final long MAX_SCALED_LIMIT_BYTES = 4L << 30;
-
     private ConditionalStages() {}
-
-    /**
-     * Raises the default broadcast limit of a graph with pinned sources in proportion to their
-     * size. Partitioning a table moves about twice the lookup's input, which pays for a broadcast
-     * to 1,000 workers. The limit never changes the output; see journal/large-lookups.md.
-     */
-    public static void scaleDefaultLimit(StageGraph.Builder graph) {
-        if (!graph.getHasDefaultBroadcastLimit()) {
-            return;
-        }
-        double sourceBytes =
-                graph.getStagesList().stream()
-                        .flatMap(stage -> stage.getSource().getTasksList().stream())
-                        .mapToDouble(task -> (double) task.getEstimatedBytes())
-                        .sum();
-        long limitBytes =
-                Math.min(
-                        (long) (sourceBytes / SOURCE_BYTES_PER_LIMIT_BYTE), MAX_SCALED_LIMIT_BYTES);
-        for (Stage.Builder stage : graph.getStagesBuilderList()) {
-            for (StageInput.Builder input : stage.getInputsBuilderList()) {
-                // The limit of a join filter's SHUFFLE input affects the bytes of partitions.
-                if (input.hasBroadcastLimitBytes()
-                        && input.getKind() != InputKind.INPUT_KIND_SHUFFLE) {
-                    input.setBroadcastLimitBytes(
-                            Math.max(input.getBroadcastLimitBytes(), limitBytes));
-                }
-            }
-        }
-    }
 
     public static boolean isConditional(Stage stage) {
         return stage.getInputsCount() > 0

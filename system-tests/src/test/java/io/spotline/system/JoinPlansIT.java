@@ -10,16 +10,19 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.system.jobs.JoinPlansJob;
 import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinPlansIT {
     @TempDir private Path directory;
 
-    @Test
-    void filtersDividesAndCombinesOnWorkers() throws Exception {
-        try (TestCluster cluster = new TestCluster(directory, "joinPlans", 3, 1)) {
-            String jobId = cluster.submitJob(JoinPlansJob.class, Map.of(), TestCluster.OUTPUT_URI);
+    @ParameterizedTest
+    @ValueSource(strings = {"lineage", "adaptive-grid"})
+    void filtersDividesAndCombinesOnWorkers(String policy) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "joinPlans-" + policy, 3, 1)) {
+            String jobId =
+                    cluster.submitJob(JoinPlansJob.class, Map.of(), TestCluster.OUTPUT_URI, policy);
 
             JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
 

@@ -4,6 +4,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.plan.PinnedInputs;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.InputLimits;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
@@ -168,7 +169,7 @@ public final class SubmissionPlanner {
             SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
             graph.getStagesBuilder(stageIndex).setSource(pinned);
         }
-        ConditionalStages.scaleDefaultLimit(graph);
+        InputLimits.scaleLimits(graph);
         return submission.toBuilder()
                 .setDefinition(
                         definition.toBuilder()

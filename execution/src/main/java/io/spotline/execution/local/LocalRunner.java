@@ -8,6 +8,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.partition.Compression;
 import io.spotline.execution.source.SplitPlanner;
+import io.spotline.protocol.InputLimits;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
 import io.spotline.protocol.message.FailureKind;
@@ -19,6 +20,7 @@ import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
@@ -108,17 +110,18 @@ public final class LocalRunner {
 
     private List<StageResult> runStages()
             throws TaskFailedException, IOException, InterruptedException {
-        List<Stage> stages = new ArrayList<>();
+        StageGraph.Builder graph = job.getStageGraph().toBuilder().clearStages();
         int[] remainingReadCounts = new int[job.getStageGraph().getStagesCount()];
         for (Stage stage : job.getStageGraph().getStagesList()) {
-            stages.add(stage.hasSource() ? planSource(stage) : stage);
+            graph.addStages(stage.hasSource() ? planSource(stage) : stage);
             stage.getInputsList().forEach(input -> remainingReadCounts[input.getStageIndex()]++);
             if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
                 Files.createDirectory(outputDirectory.resolve(stage.getOutputName()));
             }
         }
+        InputLimits.scaleLimits(graph);
         List<StageResult> results = new ArrayList<>();
-        for (Stage stage : stages) {
+        for (Stage stage : graph.getStagesList()) {
             results.add(new StageResult(stage.getName(), runStage(stage, results.size())));
             for (StageInput input : stage.getInputsList()) {
                 if (--remainingReadCounts[input.getStageIndex()] == 0) {

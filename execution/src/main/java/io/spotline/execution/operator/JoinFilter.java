@@ -21,8 +21,8 @@ import java.util.function.LongPredicate;
  * words, so the filter is built in parallel. See journal/join-plans.md.
  */
 public final class JoinFilter {
-    /** No task reads a larger right side, which bounds a filter to about 21 MiB. */
-    public static final long MAX_RIGHT_BYTES = 128 << 20;
+    /** A larger right side gets no filter, unless {@code InputLimits} raises this limit. */
+    public static final long RIGHT_LIMIT_BYTES = 16 << 20;
 
     // With 4 bits per key in one word, about 1% of the absent keys pass.
     private static final int FILTER_BITS_PER_KEY = 12;

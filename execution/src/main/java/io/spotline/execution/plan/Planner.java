@@ -306,7 +306,7 @@ final class Planner {
                     StageInput.newBuilder()
                             .setStageIndex(plan.stageIndex)
                             .setKind(INPUT_KIND_SHUFFLE)
-                            .setBroadcastLimitBytes(JoinFilter.MAX_RIGHT_BYTES)
+                            .setBroadcastLimitBytes(JoinFilter.RIGHT_LIMIT_BYTES)
                             .build());
             OutputFactory<JoinFilter.Bucket> output =
                     context -> new PartitionOutput<>(context, JoinFilter.Bucket.class, List.of());

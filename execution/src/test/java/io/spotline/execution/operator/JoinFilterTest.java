@@ -150,7 +150,7 @@ class JoinFilterTest {
     void buildsNoFilterOfALargeRightSide() throws Exception {
         record Row(long key, byte[] padding) {}
         byte[] padding = new byte[1 << 20];
-        long rightCount = JoinFilter.MAX_RIGHT_BYTES / padding.length;
+        long rightCount = JoinFilter.RIGHT_LIMIT_BYTES / padding.length;
 
         Result result =
                 runJob(

@@ -11,7 +11,7 @@ import io.spotline.api.Pipeline;
  */
 public final class JoinPlansJob implements Job {
     public static final int ROW_COUNT = 400_000;
-    public static final int KEY_COUNT = 130;
+    public static final int KEY_COUNT = 20;
 
     record Padded(long key, byte[] padding) {}
 

@@ -11,34 +11,38 @@ import io.spotline.protocol.message.StageInput;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class BroadcastLimitsTest {
+class InputLimitsTest {
     private static final long LIMIT_BYTES = 256 << 20;
 
     @ParameterizedTest
     @CsvSource({
-        "true, 10, 268435456",
-        "true, 1000, 2000000000",
-        "true, 30000, 4294967296",
-        "false, 30000, 268435456"
+        "true, 0, 268435456, 16777216",
+        "true, 1, 268435456, 31250000",
+        "true, 1000, 2000000000, 134217728",
+        "true, 30000, 4294967296, 134217728",
+        "false, 30000, 268435456, 134217728"
     })
-    void raisesOnlyTheDefaultLimitOfLookupTables(
-            boolean isDefault, long sourceGigabytes, long expectedLimitBytes) {
+    void raisesTheLimitsOfJoinFiltersAndTheDefaultOfLookupTables(
+            boolean isDefault,
+            long sourceGigabytes,
+            long expectedLimitBytes,
+            long expectedFilterBytes) {
         StageGraph.Builder graph = StageGraph.newBuilder().setHasDefaultBroadcastLimit(isDefault);
         graph.addStagesBuilder()
                 .getSourceBuilder()
                 .addTasksBuilder()
                 .setEstimatedBytes(sourceGigabytes * 1_000_000_000);
         Stage.Builder stage = graph.addStagesBuilder();
-        stage.addInputsBuilder().setKind(INPUT_KIND_SHUFFLE).setBroadcastLimitBytes(LIMIT_BYTES);
+        stage.addInputsBuilder().setKind(INPUT_KIND_SHUFFLE).setBroadcastLimitBytes(16 << 20);
         stage.addInputsBuilder().setKind(INPUT_KIND_BROADCAST);
         stage.addInputsBuilder().setKind(INPUT_KIND_BROADCAST).setBroadcastLimitBytes(LIMIT_BYTES);
         stage.addInputsBuilder().setKind(INPUT_KIND_CONDITION).setBroadcastLimitBytes(LIMIT_BYTES);
 
-        ConditionalStages.scaleDefaultLimit(graph);
+        InputLimits.scaleLimits(graph);
 
         assertThat(graph.getStages(1).getInputsList())
                 .map(StageInput::getBroadcastLimitBytes)
-                .containsExactly(LIMIT_BYTES, 0L, expectedLimitBytes, expectedLimitBytes);
+                .containsExactly(expectedFilterBytes, 0L, expectedLimitBytes, expectedLimitBytes);
         assertThat(graph.getStages(1).getInputs(1).hasBroadcastLimitBytes()).isFalse();
     }
 }
