@@ -20,7 +20,7 @@ headers. The sums are part of the stage's completion record, and the divided ran
 A range is divided by left partition, and every part reads the whole right range. A part gets at least as many left bytes as the
 right side's heavy buckets hold, so repeated reads of those never exceed the left bytes. A key that is frequent on both sides
 therefore stays in one task. Dividing the right side of an inner join was left out: it would make the order of a key's results
-depend on the data's size. A left side with `orderValuesBy` is not divided either.
+depend on the data's size ([added later](join-plans.md#a-frequent-right-key)). A left side with `orderValuesBy` is not divided either.
 
 ## Measurements
 

@@ -64,3 +64,18 @@ vanished on tmpfs, so they are probably waits for `fsync` on the shared disk. Th
 
 With a limit of 0, 10 workers, 9 revocations, a pause and 2 leader changes, `large` took 51 s, rebuilt 572 partitions and had the
 expected digests.
+
+## A limit that grows with the input
+
+`shuffle_candidates` left the decision to the user, so it was removed. The premise was wrong too: the reference stops growing at 10^9 bases, where
+the tiles take about 640 MB, not tens of GB. At 30 TB the fixed limit partitioned that table, and each task then asked for most of it: over 10 TB
+of responses, against 0.5 TB for a broadcast to 800 workers (computed).
+
+| Option | Outcome |
+| --- | --- |
+| Shuffle the records by their first key | Not built: it changes their order. |
+| Decide after the request stage, from its size | Not built: that stage repeats the co-group, the job's most expensive operator. |
+| **1/500 of the job's sources, from 256 MiB to 4 GiB** | Kept. The leader applies it at submission. Partitioning reads the lookup's input twice, which costs as much as such a broadcast to 1,000 workers. |
+
+The tiles are 1/900 of the input until they stop growing, so stage 14 broadcasts them at every size. A table above half of a task's memory
+budget is one mapped file per worker. This was tested as a rule, and not run at 30 TB.
