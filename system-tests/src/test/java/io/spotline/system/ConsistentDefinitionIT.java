@@ -55,6 +55,8 @@ class ConsistentDefinitionIT {
         runJob(
                         SaltedJoinJob.class,
                         "--arg=salt=" + origin,
+                        // A larger heap would hide a comparison that copies the ring.
+                        "--worker-memory=256m",
                         "--arg=shuffle=" + shuffle,
                         "--workers=2")
                 .expectExitCode(0);
