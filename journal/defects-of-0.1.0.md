@@ -87,4 +87,4 @@ under each leader, and the other job failed at its third crash.
 | --- | --- |
 | Times that decrease at a failover | Reports of an unfinished job show the last replicated times, about 1 s old. Committing a record for each report would let a polling client fill the Raft log. `recover` still returns to the times of the last decision. |
 | Two files disagree on a contig that the glob's first file lacks | Not detected. Each record is still read as written. Refusing contigs that the first file lacks would refuse per-chromosome VCF files, and comparing all pairs needs a pass over every header before the first task. |
-| A local input is edited in place, with its size and modification time restored | Not detected. The change time would show it, but also changes when cleanup removes the hard link of a published part, which would fail a job that reads that output. |
+| A local input is edited in place, with its size and modification time restored | Not detected in 0.2.0, because the change time also changes when cleanup removes the hard link of a published part. [Now detected](dedicated-jvms.md#changed-input-files). |
