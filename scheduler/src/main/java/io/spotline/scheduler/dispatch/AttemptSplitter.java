@@ -111,6 +111,10 @@ public final class AttemptSplitter {
             // Other tasks wait for a rebuild, so it gets the free slots first.
             long levelMicros = balanceAttempts(rebuilds, busyMicros);
             long firstRunMicros = balanceAttempts(firstRuns, busyMicros);
+            firstRuns.forEach(
+                    candidate ->
+                            candidate.attempt.task.stage.progress.balancedEndMicros =
+                                    nowMicros + firstRunMicros);
             intervalMicros =
                     (long)
                             (LOOKAHEAD_FRACTION

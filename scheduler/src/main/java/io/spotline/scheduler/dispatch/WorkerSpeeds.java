@@ -11,7 +11,7 @@ import java.util.Map;
 /** Estimates each worker's speed, relative to the fleet's, from the keys per second of its runs. */
 final class WorkerSpeeds {
     /** A new worker has yet to compile the job's code and to open its connections. */
-    private static final double NEW_WORKER_SPEED = 0.75;
+    private static final double NEW_WORKER_SPEED = 0.6;
 
     /** Uneven keys make a worker look slow or fast, so one stage has a bounded effect. */
     private static final double MAX_SAMPLE_RATIO = 1.5;

@@ -10,6 +10,9 @@ public final class StageProgress {
     public long startMicros;
     public long endMicros;
 
+    /** When the running attempts would end if they were balanced; 0 before the first estimate. */
+    public long balancedEndMicros;
+
     /** The number of input edges whose producer has {@link #isCompletionProposed}. */
     public int completedInputCount;
 

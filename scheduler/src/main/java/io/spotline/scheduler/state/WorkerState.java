@@ -11,6 +11,8 @@ import java.util.Set;
 
 /** One registration of a worker. A worker that registers again gets a new instance. */
 public final class WorkerState {
+    private static final long WARM_UP_MICROS = 20_000_000;
+
     /** Repeated failures can mean that one large output does not fit on the disk. */
     private static final int FAILING_THRESHOLD = 2;
 
@@ -123,6 +125,11 @@ public final class WorkerState {
     /** Returns whether this worker's JVM may run the code of {@code job}. */
     public boolean canLoadJob(JobRun job) {
         return jvmOwnerJobId == job.getJvmOwnerId();
+    }
+
+    /** Returns whether the worker is probably still compiling its data path. */
+    public boolean isCold(long nowMicros) {
+        return nowMicros - startMicros < WARM_UP_MICROS;
     }
 
     public boolean isHealthy() {

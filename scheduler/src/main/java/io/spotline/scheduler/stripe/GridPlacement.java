@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,6 @@ public final class GridPlacement {
 
     /** Workers refuse shards at 80% of their disk budget. */
     private static final double MAX_DISK_FRACTION = 0.7;
-
-    private static final long WARM_UP_MICROS = 20_000_000;
 
     private final Fleet fleet;
     private final Outbox outbox;
@@ -165,9 +165,8 @@ public final class GridPlacement {
                 (double) (index % columnCount) / columnCount);
     }
 
-    /** Returns whether {@code worker} is probably still compiling its data path. */
     boolean isCold(WorkerState worker) {
-        return outbox.getNowMicros() - worker.startMicros < WARM_UP_MICROS;
+        return worker.isCold(outbox.getNowMicros());
     }
 
     private static boolean canRelay(WorkerState worker) {
@@ -186,23 +185,21 @@ public final class GridPlacement {
                         ? shardIndex * columnCount / row.grid.columnCount
                         : (parityIndex + row.index * StageGrid.countBaseParityShards(columnCount))
                                 % columnCount;
-        // Readers wait for the stripes of a completed stage, and a new JVM would serve them slowly.
-        boolean prefersWarm = parityIndex < 0 && row.grid.stage.isCompleted();
-        Comparator<WorkerState> order =
-                Comparator.<WorkerState, Boolean>comparing(worker -> prefersWarm && isCold(worker))
-                        .thenComparingInt(worker -> worker.cells.size());
-        WorkerState choice = null;
-        for (int offset = 0; offset < rowCount; offset++) {
-            WorkerState worker = positions[(firstRow + offset) % rowCount * columnCount + column];
-            if (worker == null || !acceptsCell(worker, row)) {
-                continue;
-            }
-            if (offset == 0 && !(prefersWarm && isCold(worker))) {
-                return worker;
-            }
-            choice = choice == null || order.compare(worker, choice) < 0 ? worker : choice;
+        WorkerState owner = positions[firstRow % rowCount * columnCount + column];
+        // A new JVM serves stripes for seconds, and its whole column would wait.
+        Predicate<WorkerState> isSlow = worker -> parityIndex < 0 && isCold(worker);
+        if (owner != null && acceptsCell(owner, row) && !isSlow.test(owner)) {
+            return owner;
         }
-        return choice != null ? choice : chooseAnyRelay(row);
+        return IntStream.range(firstRow, firstRow + rowCount)
+                .mapToObj(rowIndex -> positions[rowIndex % rowCount * columnCount + column])
+                .filter(Objects::nonNull)
+                .filter(worker -> acceptsCell(worker, row))
+                .min(
+                        Comparator.<WorkerState, Boolean>comparing(isSlow::test)
+                                .thenComparing(worker -> worker != owner)
+                                .thenComparingInt(worker -> worker.cells.size()))
+                .orElseGet(() -> chooseAnyRelay(row));
     }
 
     private @Nullable WorkerState chooseAnyRelay(GridRow row) {

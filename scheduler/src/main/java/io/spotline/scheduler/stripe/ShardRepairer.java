@@ -46,6 +46,7 @@ public final class ShardRepairer {
     private static final int MAX_FAILED_DECODING_COUNT = 3;
 
     private static final long RETRY_INTERVAL_MICROS = 500_000;
+    private static final long WIDE_PARITY_DELAY_MICROS = 1_500_000;
 
     private record Decoding(Codeword codeword, WorkerState worker) {}
 
@@ -115,15 +116,19 @@ public final class ShardRepairer {
     }
 
     /** Returns 0 for a stage that nothing reads and the policy does not repair. */
-    private static int chooseShardCount(StageGrid grid) {
+    private int chooseShardCount(StageGrid grid) {
         StageRun stage = grid.stage;
         boolean isRepaired =
                 stage.copies.targetCount > 0
                         || isInUse(stage)
                         || stage.checkpoint.state == CheckpointState.PENDING
                         || !stage.attempts.isEmpty();
-        // The parity for bursts waits for the last run, so that each holder sends it in one batch.
-        int copyCount = stage.isCompleted() ? stage.copies.targetCount : StageGrid.BASE_COPY_COUNT;
+        // Each holder sends the parity for bursts in one batch, after the readers' first fetches.
+        boolean isWide =
+                stage.isCompleted()
+                        && outbox.getNowMicros()
+                                >= stage.progress.endMicros + WIDE_PARITY_DELAY_MICROS;
+        int copyCount = isWide ? stage.copies.targetCount : StageGrid.BASE_COPY_COUNT;
         return isRepaired && !stage.job.isEnding ? grid.countShards(copyCount) : 0;
     }
 
