@@ -120,12 +120,16 @@ public final class Divisions {
                 }
             }
             if (division != null) {
+                // A new JVM would take seconds to accept the readers of its extracts.
+                boolean readsRelays =
+                        worker.isCold(outbox.getNowMicros())
+                                && task.stage.inputEdges.findInputGrid() != null;
                 division.addOffer(
                         new Division.Offer(
                                 released.getRange(),
                                 released.getEstimatedMicros(),
-                                extracts,
-                                split.getExtractsPending() ? worker : null));
+                                readsRelays ? List.of() : extracts,
+                                split.getExtractsPending() && !readsRelays ? worker : null));
                 lineage.markChanged(task.partition);
             }
         }

@@ -224,6 +224,21 @@ class GridTest {
     }
 
     @Test
+    void sendsNoStripeToANewWorkerWhileOlderOnesCanTakeIt() {
+        List<Long> relayIds = listRelayIds(producer.task().getRelays());
+        long newWorkerId = WORKER_COUNT + 1;
+        cluster.advanceTime(30_000_000);
+        acknowledgeOrders(producer.workerId());
+        cluster.addWorker(newWorkerId, 1);
+
+        cluster.removeWorker(relayIds.getFirst());
+
+        Relays relays = listOrders(producer.workerId()).getLast().getRelays();
+        assertThat(relays.getShardIndexesList()).containsExactly(0);
+        assertThat(listRelayIds(relays)).doesNotContain(newWorkerId);
+    }
+
+    @Test
     void decodesTheFileOfALostProducerAndRepairsFromItsNewHolder() {
         cluster.removeWorker(producer.workerId());
 
@@ -251,6 +266,8 @@ class GridTest {
 
     @Test
     void widensTheCodeInTheBackgroundToTheParityCountOfThePolicy() {
+        assertThat(listOrders(producer.workerId())).isEmpty();
+        cluster.advanceTime(2_000_000);
         int parityCount = cluster.createReport().getStages(0).getParityCount();
         acknowledgeOrders(producer.workerId());
         List<ShardOrder> orders = listOrders(producer.workerId());
