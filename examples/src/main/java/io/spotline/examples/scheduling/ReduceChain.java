@@ -3,7 +3,6 @@ package io.spotline.examples.scheduling;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
-import io.spotline.examples.Arguments;
 import java.util.HexFormat;
 
 /**
@@ -28,12 +27,10 @@ public final class ReduceChain implements Job {
 
     @Override
     public void define(Pipeline pipeline) {
-        long rowCount = Arguments.parseLong("rows", pipeline.getArgument("rows"));
-        int roundCount =
-                Arguments.parsePositiveInt("rounds", pipeline.getArgument("rounds", "50000"));
-        int[] wordCounts =
-                HashChain.chooseWordCounts(
-                        Arguments.parsePositiveInt("stages", pipeline.getArgument("stages", "45")));
+        ChainArguments arguments = ChainArguments.parseArguments(pipeline);
+        long rowCount = arguments.rowCount();
+        int roundCount = arguments.roundCount();
+        int[] wordCounts = HashChain.chooseWordCounts(arguments.stageCount());
         Dataset<Row> rows = pipeline.range(rowCount).map(Row.class, ReduceChain::createSourceRow);
         for (int stage = 1; stage <= wordCounts.length; stage++) {
             int wordCount = wordCounts[stage - 1];

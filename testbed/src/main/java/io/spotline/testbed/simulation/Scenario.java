@@ -56,21 +56,20 @@ public record Scenario(
     /** Returns the same job and cluster on another trial. */
     public Scenario withTrial(
             PolicyKind policy, Trace trace, RevocationStatistics statistics, long seed) {
-        return new Scenario(
-                job,
-                fleet,
-                store,
-                control,
-                timeLimitSeconds,
-                policy,
-                trace,
-                statistics,
-                seed,
-                workerFaults);
+        return createVariant(policy, trace, statistics, seed, workerFaults);
     }
 
     public Scenario withWorkerFaults(WorkerFaults faults) {
         faults.checkWorkerCount(fleet.workerCount());
+        return createVariant(policy, trace, statistics, seed, faults);
+    }
+
+    private Scenario createVariant(
+            PolicyKind policy,
+            Trace trace,
+            RevocationStatistics statistics,
+            long seed,
+            WorkerFaults faults) {
         return new Scenario(
                 job,
                 fleet,

@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spotline.protocol.message.DivisionKind;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.testbed.trace.Trace;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,35 +81,18 @@ class BillRatioTest {
             int taskCount,
             double stageBytes,
             boolean isDivisible) {
-        List<StageProfile> stages = new ArrayList<>();
-        for (int index = 0; index < stageCount; index++) {
-            boolean isSource = index == 0;
-            stages.add(
-                    new StageProfile(
-                            "stage-" + index,
-                            isSource
-                                    ? List.of()
-                                    : List.of(
-                                            JobProfile.createInput(
-                                                    index - 1, InputKind.INPUT_KIND_SHUFFLE)),
-                            index == stageCount - 1
-                                    ? OutputKind.OUTPUT_KIND_SINK
-                                    : OutputKind.OUTPUT_KIND_SHUFFLED,
-                            isSource ? taskCount : 0,
-                            0,
-                            TaskCounts.findRawBytes(taskCount),
-                            stageBytes,
-                            STAGE_SECONDS
-                                    * (isDivisible
-                                            ? workerCount
-                                            : Math.min(workerCount, taskCount)),
-                            0.1,
-                            0,
-                            DivisionProfile.createDefault(
-                                    isSource
-                                            ? DivisionKind.DIVISION_KIND_BY_ORDINAL
-                                            : DivisionKind.DIVISION_KIND_BY_KEY)));
-        }
+        double computeSeconds =
+                STAGE_SECONDS * (isDivisible ? workerCount : Math.min(workerCount, taskCount));
+        List<StageProfile> stages =
+                ShuffleChains.createStages(
+                        stageCount, taskCount, 0, stageBytes, computeSeconds, 0.1);
+        stages.replaceAll(
+                stage ->
+                        stage.withDivision(
+                                DivisionProfile.createDefault(
+                                        stage.inputs().isEmpty()
+                                                ? DivisionKind.DIVISION_KIND_BY_ORDINAL
+                                                : DivisionKind.DIVISION_KIND_BY_KEY)));
         JobProfile job = new JobProfile("chain", stages);
         return Scenario.createBaseline(
                 isDivisible ? job : job.removeDivision(),

@@ -3,14 +3,11 @@ package io.spotline.testbed.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.WorkerIncidentReport;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.testbed.trace.Trace;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,27 +16,8 @@ class WorkerFaultsTest {
     private static final int STAGE_COUNT = 10;
 
     private static JobReport runChain(int workerCount, PolicyKind policy, WorkerFaults faults) {
-        List<StageProfile> stages = new ArrayList<>();
-        for (int index = 0; index < STAGE_COUNT; index++) {
-            stages.add(
-                    new StageProfile(
-                            "stage-" + index,
-                            index == 0
-                                    ? List.of()
-                                    : List.of(
-                                            JobProfile.createInput(
-                                                    index - 1, InputKind.INPUT_KIND_SHUFFLE)),
-                            index == STAGE_COUNT - 1
-                                    ? OutputKind.OUTPUT_KIND_SINK
-                                    : OutputKind.OUTPUT_KIND_SHUFFLED,
-                            index == 0 ? 256 : 0,
-                            index == 0 ? 1e9 : 0,
-                            TaskCounts.findRawBytes(256),
-                            1e9,
-                            5.0 * workerCount,
-                            0,
-                            0));
-        }
+        List<StageProfile> stages =
+                ShuffleChains.createStages(STAGE_COUNT, 256, 1e9, 1e9, 5.0 * workerCount, 0);
         NetworkProfile network = new NetworkProfile(1.25e9, 0.5e9, 2.5e-9, 2.5e-9, 50e-6, 2e-3, 2);
         Scenario scenario =
                 Scenario.createBaseline(
