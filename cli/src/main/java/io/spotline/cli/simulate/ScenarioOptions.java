@@ -49,6 +49,13 @@ final class ScenarioOptions {
     private double dataScale = 1;
 
     @Option(
+            names = "--ideal-time",
+            paramLabel = "DURATION",
+            description =
+                    "Scales the job's compute time, but not its data, to this much per slot. Default: no scaling.")
+    private @Nullable Duration idealTime;
+
+    @Option(
             names = "--workers",
             paramLabel = "N",
             converter = PositiveCount.class,
@@ -196,6 +203,10 @@ final class ScenarioOptions {
                 jobReportPath == null
                         ? JobProfile.createFullSize(isShared)
                         : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath), network);
+        job = job.scaleData(dataScale);
+        if (idealTime != null) {
+            job = job.scaleWorkTo(toSeconds(idealTime) * workerCount * slotCount);
+        }
         FleetProfile fleet =
                 new FleetProfile(
                         workerCount,
@@ -237,7 +248,7 @@ final class ScenarioOptions {
                                 : toSeconds(electionDelay),
                         CONTROL.registrationGraceSeconds());
         return Scenario.createBaseline(
-                        (disablesDivision ? job.removeDivision() : job).scaleData(dataScale),
+                        disablesDivision ? job.removeDivision() : job,
                         fleet,
                         store,
                         control,

@@ -117,6 +117,8 @@ public record JobProfile(String name, List<StageProfile> stages) {
                                     1,
                                     PartitionCounts.MAX_TASK_COUNT)
                             : 0;
+            // The number of partitions, and so of their summaries, grows with the square root.
+            double stageScale = stage.readsOnlySummaries() ? Math.sqrt(dataScale) : dataScale;
             scaledStages.add(
                     new StageProfile(
                             stage.name(),
@@ -124,14 +126,21 @@ public record JobProfile(String name, List<StageProfile> stages) {
                             stage.outputKind(),
                             sourceTaskCount,
                             stage.sourceBytes() * dataScale,
-                            stage.rawBytes() * dataScale,
-                            stage.storedBytes() * dataScale,
-                            stage.computeSeconds() * dataScale,
+                            stage.rawBytes() * stageScale,
+                            stage.storedBytes() * stageScale,
+                            stage.computeSeconds() * stageScale,
                             stage.spread(),
                             stage.slowestTaskFactor(),
                             stage.division()));
         }
         return new JobProfile(name, scaledStages);
+    }
+
+    /** Returns this job with the same bytes, and {@code computeSeconds} of work in all. */
+    public JobProfile scaleWorkTo(double computeSeconds) {
+        double factor =
+                computeSeconds / stages.stream().mapToDouble(StageProfile::computeSeconds).sum();
+        return new JobProfile(name, stages.stream().map(stage -> stage.scaleWork(factor)).toList());
     }
 
     /** Returns this job with tasks that each run as one attempt. */

@@ -57,6 +57,14 @@ public record StageProfile(
     }
 
     StageProfile withDivision(DivisionProfile division) {
+        return withWork(computeSeconds, division);
+    }
+
+    StageProfile scaleWork(double factor) {
+        return readsOnlySummaries() ? this : withWork(factor * computeSeconds, division);
+    }
+
+    private StageProfile withWork(double computeSeconds, DivisionProfile division) {
         return new StageProfile(
                 name,
                 inputs,
@@ -79,6 +87,13 @@ public record StageProfile(
     /** Returns whether no input determines the task count. */
     boolean isSource() {
         return inputs.stream().noneMatch(StageProfile::isMainInput);
+    }
+
+    /** Returns whether the stage reads only a fixed sample of each partition, as for a sort. */
+    boolean readsOnlySummaries() {
+        return !inputs.isEmpty()
+                && inputs.stream()
+                        .allMatch(input -> input.getKind() == InputKind.INPUT_KIND_SUMMARY);
     }
 
     boolean isSink() {

@@ -189,6 +189,12 @@ class SimulationTest {
         assertThat(scaledReport.getStages(1).getTaskCount()).isEqualTo(64);
         assertThat(scaledReport.getWallSeconds())
                 .isCloseTo(4 * report.getWallSeconds(), withinPercentage(5));
+        JobReport slowReport =
+                runProfile.apply(profile.scaleWorkTo(3 * report.getComputeSeconds()));
+        assertThat(slowReport.getStages(1).getRawBytes())
+                .isEqualTo(runProfile.apply(profile).getStages(1).getRawBytes());
+        assertThat(slowReport.getComputeSeconds())
+                .isCloseTo(3 * report.getComputeSeconds(), withinPercentage(5));
     }
 
     @Test
