@@ -40,6 +40,9 @@ public final class AttemptSplitter {
     /** Bounds the leader's time for scans of a large fleet. */
     private static final long SCAN_INTERVAL_MICROS_PER_SLOT = 20;
 
+    /** A large fleet is scanned up to this rarely while its attempts are far from their end. */
+    private static final long MAX_SCAN_INTERVAL_MICROS_PER_SLOT = 300;
+
     /** Slots are held for the reply to a split request for this long. */
     private static final long RESERVATION_MICROS = 2_000_000;
 
@@ -105,7 +108,12 @@ public final class AttemptSplitter {
                 }
             }
         }
-        long intervalMicros = hasBacklog ? 4 * MIN_SCAN_INTERVAL_MICROS : MIN_SCAN_INTERVAL_MICROS;
+        long intervalMicros =
+                hasBacklog
+                        ? Math.max(
+                                4 * MIN_SCAN_INTERVAL_MICROS,
+                                2 * SCAN_INTERVAL_MICROS_PER_SLOT * fleet.getSlotCount())
+                        : MIN_SCAN_INTERVAL_MICROS;
         if (rebuilds.size() + firstRuns.size() > 0) {
             long[] busyMicros = listBusyMicros(jobs, requests);
             // Other tasks wait for a rebuild, so it gets the free slots first.
@@ -128,7 +136,10 @@ public final class AttemptSplitter {
                                 Math.clamp(
                                         intervalMicros,
                                         MIN_SCAN_INTERVAL_MICROS,
-                                        MAX_SCAN_INTERVAL_MICROS));
+                                        Math.max(
+                                                MAX_SCAN_INTERVAL_MICROS,
+                                                MAX_SCAN_INTERVAL_MICROS_PER_SLOT
+                                                        * fleet.getSlotCount())));
     }
 
     private void scanStage(

@@ -23,19 +23,32 @@ final class SlotForecast {
     /** Returns the slots of {@code workers}, the earliest first and otherwise in their order. */
     static List<Slot> listSlots(Iterable<WorkerState> workers, long nowMicros) {
         List<Slot> slots = new ArrayList<>();
+        List<Attempt> queuedAttempts = new ArrayList<>();
         for (WorkerState worker : workers) {
             long[] busyMicros = new long[worker.slotCount];
-            for (boolean hasStarted : new boolean[] {true, false}) {
-                for (Attempt attempt : worker.attemptsById.values()) {
-                    if (!attempt.isBlocked && attempt.hasStarted == hasStarted) {
-                        busyMicros[findMinIndex(busyMicros)] +=
-                                estimateRemainingMicros(attempt, nowMicros);
-                    }
+            queuedAttempts.clear();
+            for (Attempt attempt : worker.attemptsById.values()) {
+                if (attempt.isBlocked) {
+                    continue;
+                }
+                if (attempt.hasStarted) {
+                    addAttempt(busyMicros, attempt, nowMicros);
+                } else {
+                    queuedAttempts.add(attempt);
                 }
             }
-            Arrays.stream(busyMicros).forEach(micros -> slots.add(new Slot(worker, micros)));
+            for (Attempt attempt : queuedAttempts) {
+                addAttempt(busyMicros, attempt, nowMicros);
+            }
+            for (long micros : busyMicros) {
+                slots.add(new Slot(worker, micros));
+            }
         }
         return sortSlots(slots);
+    }
+
+    private static void addAttempt(long[] busyMicros, Attempt attempt, long nowMicros) {
+        busyMicros[findMinIndex(busyMicros)] += estimateRemainingMicros(attempt, nowMicros);
     }
 
     /** Sorts primitive keys, because a large fleet's slots are sorted in most passes. */

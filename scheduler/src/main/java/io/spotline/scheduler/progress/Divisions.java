@@ -39,6 +39,10 @@ public final class Divisions {
 
     private final Set<Task> dividedTasks = new LinkedHashSet<>();
     private final Map<Task, List<Division.Gap>> gapsByTask = new LinkedHashMap<>();
+
+    /** The divided tasks that a worker has begun to write extracts for. */
+    private final Map<WorkerState, Set<Task>> tasksByExtractor = new LinkedHashMap<>();
+
     private final Lineage lineage;
     private final Attempts attempts;
     private final PartitionCatalog catalog;
@@ -111,6 +115,11 @@ public final class Divisions {
             }
         }
         Division division = task.division;
+        if (division != null && split.getExtractsPending()) {
+            Set<Task> tasks = tasksByExtractor.computeIfAbsent(worker, _ -> new LinkedHashSet<>());
+            tasks.removeIf(other -> other.division == null);
+            tasks.add(task);
+        }
         for (ReleasedRange released : split.getRangesList()) {
             List<Piece> extracts = new ArrayList<>();
             for (PartitionInfo extract : released.getExtractsList()) {
@@ -352,12 +361,18 @@ public final class Divisions {
 
     /** Call after a worker is gone: ranges whose extracts it was writing become gaps. */
     public void reviewDivisions() {
-        dividedTasks.forEach(task -> lineage.markChanged(task.partition));
+        for (WorkerState worker : List.copyOf(tasksByExtractor.keySet())) {
+            if (!worker.isRegistered) {
+                Objects.requireNonNull(tasksByExtractor.remove(worker))
+                        .forEach(task -> lineage.markChanged(task.partition));
+            }
+        }
     }
 
     public void removeJob(JobRun job) {
         dividedTasks.removeIf(task -> task.stage.job == job);
         gapsByTask.keySet().removeIf(task -> task.stage.job == job);
+        tasksByExtractor.values().forEach(tasks -> tasks.removeIf(task -> task.stage.job == job));
     }
 
     /**

@@ -122,6 +122,7 @@ final class ShardSender {
         /** The time at which each shard arrives or fails; NaN afterwards. */
         private final double[] endSeconds;
 
+        private final SimulatedWorker[] relayWorkers;
         private final double maxSeconds;
         private boolean isHeld;
         private boolean isFinal;
@@ -144,18 +145,17 @@ final class ShardSender {
                             .count();
             worker.machine.addThreadWork(parityCount * shardBytes * CODE_CPU_SECONDS_PER_BYTE);
             endSeconds = new double[relays.getPeersCount()];
+            relayWorkers = new SimulatedWorker[endSeconds.length];
+            Arrays.setAll(
+                    relayWorkers, index -> cluster.getWorker(relays.getPeers(index).getWorkerId()));
             for (int index = 0; index < endSeconds.length; index++) {
-                endSeconds[index] = sendShard(getRelay(index), shardBytes, isBackground);
+                endSeconds[index] = sendShard(relayWorkers[index], shardBytes, isBackground);
             }
             maxSeconds = Arrays.stream(endSeconds).max().orElse(0);
         }
 
         private long computeShardBytes(PartitionContent content) {
             return content.partition().storedBytes / relays.getColumnCount();
-        }
-
-        private SimulatedWorker getRelay(int index) {
-            return cluster.getWorker(relays.getPeers(index).getWorkerId());
         }
 
         private double sendShard(SimulatedWorker relay, double byteCount, boolean isBackground) {
@@ -172,7 +172,7 @@ final class ShardSender {
         double computeReadySeconds() {
             double lastSeconds =
                     IntStream.range(0, endSeconds.length)
-                            .filter(index -> worker.canReach(getRelay(index)))
+                            .filter(index -> worker.canReach(relayWorkers[index]))
                             .mapToDouble(index -> endSeconds[index])
                             .max()
                             .orElse(0);
@@ -201,7 +201,7 @@ final class ShardSender {
                 long byteCount = computeShardBytes(content);
                 ShardsStored.Builder event = events.get(fileIndex);
                 for (int index = 0; index < endSeconds.length; index++) {
-                    SimulatedWorker relay = getRelay(index);
+                    SimulatedWorker relay = relayWorkers[index];
                     int shardIndex = relays.getShardIndexes(index);
                     if (endSeconds[index] <= elapsedSeconds
                             && worker.canReach(relay)

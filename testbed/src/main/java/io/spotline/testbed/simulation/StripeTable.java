@@ -30,6 +30,9 @@ final class StripeTable {
     /** The files that the table lists with neither a row nor a holder. */
     final BitSet lostIds = new BitSet();
 
+    /** The files that the table lists without a holder. */
+    final BitSet holderlessIds = new BitSet();
+
     private final SimulatedStage stage;
     private final int[] fileIds;
     private final int[] rowNumbers;
@@ -67,6 +70,7 @@ final class StripeTable {
                 rowNumbers[fileIndex] = rowNumber;
                 changeRow(fileIndex, true);
             }
+            holderlessIds.set(fileIds[fileIndex], update.getPrimaryHolders(index) == 0);
             lostIds.set(fileIds[fileIndex], rowNumber == 0 && update.getPrimaryHolders(index) == 0);
         }
         for (int index = 0; index < update.getCellIndexesCount(); index++) {

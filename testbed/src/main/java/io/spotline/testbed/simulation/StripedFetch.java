@@ -98,6 +98,7 @@ final class StripedFetch {
             if (awaitsRefill) {
                 readableIds.get(index).and(stripes.unstripedIds);
             }
+            readableIds.get(index).andNot(stripes.holderlessIds);
             readHolders(columns.get(index), readableIds.get(index));
         }
         boolean isComplete = columns.stream().allMatch(column -> column.fileIds().isEmpty());
@@ -124,7 +125,7 @@ final class StripedFetch {
             roundSeconds = Math.max(roundSeconds, SILENCE_SECONDS);
             return requestedCount;
         }
-        requestedIds.and(relay.shards.getFileIds(stage, column.index()));
+        requestedIds.and(relay.shards.listFileIds(stage, column.index()));
         int deliveredCount = requestedIds.cardinality();
         if (relay != worker) {
             double byteCount =

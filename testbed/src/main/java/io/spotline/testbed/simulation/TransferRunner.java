@@ -133,7 +133,7 @@ final class TransferRunner {
             if (!worker.canReach(relay)) {
                 unreachableCount++;
                 maxSeconds = Math.max(maxSeconds, InputFetcher.FETCH_RETRY_SECONDS);
-            } else if (relay.shards.getFileIds(stage, relays.getShardIndexes(index)).get(fileId)) {
+            } else if (relay.shards.canServeShard(stage, relays.getShardIndexes(index), fileId)) {
                 shardCount++;
                 parityCount += relays.getShardIndexes(index) < relays.getColumnCount() ? 0 : 1;
                 maxSeconds =

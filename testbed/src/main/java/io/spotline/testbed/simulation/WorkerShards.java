@@ -4,31 +4,39 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ShardInventory;
 import io.spotline.protocol.message.StageKey;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The shards that one worker holds as a relay, as sets of {@link SimulatedStage#getFileId}. */
 final class WorkerShards {
-    private record Cell(int rowIndex, int columnCount, int shardIndex) {}
+    private static final class Cell {
+        final SimulatedStage stage;
+        final int rowIndex;
+        final int columnCount;
+        final int shardIndex;
+        final BitSet fileIds = new BitSet();
 
-    private static final class StageShards {
-        final Map<Cell, BitSet> fileIdsByCell = new LinkedHashMap<>();
-
-        /** The same sets without their rows and without corrupt shards, as requests find them. */
-        final Map<Integer, BitSet> validIdsByShardIndex = new HashMap<>();
+        /** The files whose shard the worker lists, but cannot serve. */
+        final BitSet corruptIds = new BitSet(0);
 
         long byteCount;
+
+        Cell(SimulatedStage stage, Relays relays, int shardIndex) {
+            this.stage = stage;
+            this.shardIndex = shardIndex;
+            rowIndex = relays.getRowIndex();
+            columnCount = relays.getColumnCount();
+        }
     }
 
-    private static final BitSet NO_FILE_IDS = new BitSet();
-
     private final SimulatedWorker worker;
-    private final Map<SimulatedStage, StageShards> shardsByStage = new LinkedHashMap<>();
+
+    /** A worker has a few cells per stage, and most requests are for the newest ones. */
+    private final List<Cell> cells = new ArrayList<>();
 
     WorkerShards(SimulatedWorker worker) {
         this.worker = worker;
@@ -37,75 +45,98 @@ final class WorkerShards {
     /** Returns false if the worker refuses the shard. */
     boolean addShard(
             SimulatedStage stage, int fileId, Relays relays, int shardIndex, long byteCount) {
-        if (!worker.getJobs().contains(stage.job)) {
+        Cell cell = findCell(stage, relays, shardIndex);
+        if (cell == null) {
+            if (!worker.getJobs().contains(stage.job)) {
+                return false;
+            }
+            cell = new Cell(stage, relays, shardIndex);
+            cells.add(cell);
+        }
+        if (cell.fileIds.get(fileId)) {
+            cell.corruptIds.clear(fileId);
+        } else if (worker.disk.reserveShardBytes(byteCount)) {
+            cell.byteCount += byteCount;
+            cell.fileIds.set(fileId);
+        } else {
             return false;
         }
-        if (!getFileIds(stage, shardIndex).get(fileId)
-                && !worker.disk.reserveShardBytes(byteCount)) {
-            return false;
-        }
-        StageShards shards = shardsByStage.computeIfAbsent(stage, _ -> new StageShards());
-        BitSet validIds =
-                shards.validIdsByShardIndex.computeIfAbsent(shardIndex, _ -> new BitSet());
-        shards.byteCount += validIds.get(fileId) ? 0 : byteCount;
-        validIds.set(fileId);
-        shards.fileIdsByCell
-                .computeIfAbsent(
-                        new Cell(relays.getRowIndex(), relays.getColumnCount(), shardIndex),
-                        _ -> new BitSet())
-                .set(fileId);
         return true;
     }
 
-    /** Returns the files whose shard {@code shardIndex} this worker can serve. Do not modify it. */
-    BitSet getFileIds(SimulatedStage stage, int shardIndex) {
-        StageShards shards = shardsByStage.get(stage);
-        return shards == null
-                ? NO_FILE_IDS
-                : shards.validIdsByShardIndex.getOrDefault(shardIndex, NO_FILE_IDS);
+    private @Nullable Cell findCell(SimulatedStage stage, Relays relays, int shardIndex) {
+        for (int index = cells.size() - 1; index >= 0; index--) {
+            Cell cell = cells.get(index);
+            if (cell.stage == stage
+                    && cell.shardIndex == shardIndex
+                    && cell.rowIndex == relays.getRowIndex()
+                    && cell.columnCount == relays.getColumnCount()) {
+                return cell;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the files whose shard {@code shardIndex} this worker can serve, from any row. */
+    BitSet listFileIds(SimulatedStage stage, int shardIndex) {
+        BitSet fileIds = new BitSet(0);
+        for (Cell cell : cells) {
+            if (cell.stage == stage && cell.shardIndex == shardIndex) {
+                fileIds.or(cell.fileIds);
+                fileIds.andNot(cell.corruptIds);
+            }
+        }
+        return fileIds;
+    }
+
+    boolean canServeShard(SimulatedStage stage, int shardIndex, int fileId) {
+        for (Cell cell : cells) {
+            if (cell.stage == stage
+                    && cell.shardIndex == shardIndex
+                    && cell.fileIds.get(fileId)
+                    && !cell.corruptIds.get(fileId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Corrupts about half of the shards. The worker still lists them. */
     void corruptShards(RandomGenerator random) {
-        for (StageShards shards : shardsByStage.values()) {
-            for (BitSet validIds : shards.validIdsByShardIndex.values()) {
-                validIds.stream().forEach(fileId -> validIds.set(fileId, random.nextBoolean()));
-            }
+        for (Cell cell : cells) {
+            cell.fileIds.stream().filter(_ -> random.nextBoolean()).forEach(cell.corruptIds::set);
         }
     }
 
     void deleteStages(Predicate<SimulatedStage> stageFilter) {
-        for (SimulatedStage stage : shardsByStage.keySet().stream().filter(stageFilter).toList()) {
-            worker.disk.releaseShardBytes(
-                    Objects.requireNonNull(shardsByStage.remove(stage)).byteCount);
+        for (Cell cell : cells) {
+            worker.disk.releaseShardBytes(stageFilter.test(cell.stage) ? cell.byteCount : 0);
         }
+        cells.removeIf(cell -> stageFilter.test(cell.stage));
     }
 
     void addInventories(Registration.Builder registration) {
-        shardsByStage.forEach(
-                (stage, shards) ->
-                        shards.fileIdsByCell.forEach(
-                                (cell, fileIds) -> {
-                                    ShardInventory.Builder inventory =
-                                            registration
-                                                    .addShardInventoriesBuilder()
-                                                    .setStage(
-                                                            StageKey.newBuilder()
-                                                                    .setJobId(stage.job.jobId)
-                                                                    .setStageIndex(
-                                                                            stage.stageIndex))
-                                                    .setRowIndex(cell.rowIndex())
-                                                    .setColumnCount(cell.columnCount())
-                                                    .setShardIndex(cell.shardIndex());
-                                    fileIds.stream()
-                                            .mapToObj(stage.contentsByFileId::get)
-                                            .forEach(
-                                                    content ->
-                                                            inventory
-                                                                    .addPartitionIndexes(
-                                                                            content.partition()
-                                                                                    .partitionIndex)
-                                                                    .addDigests(content.digest()));
-                                }));
+        for (Cell cell : cells) {
+            if (cell.fileIds.isEmpty()) {
+                continue;
+            }
+            ShardInventory.Builder inventory =
+                    registration
+                            .addShardInventoriesBuilder()
+                            .setStage(
+                                    StageKey.newBuilder()
+                                            .setJobId(cell.stage.job.jobId)
+                                            .setStageIndex(cell.stage.stageIndex))
+                            .setRowIndex(cell.rowIndex)
+                            .setColumnCount(cell.columnCount)
+                            .setShardIndex(cell.shardIndex);
+            cell.fileIds.stream()
+                    .mapToObj(cell.stage.contentsByFileId::get)
+                    .forEach(
+                            content ->
+                                    inventory
+                                            .addPartitionIndexes(content.partition().partitionIndex)
+                                            .addDigests(content.digest()));
+        }
     }
 }
