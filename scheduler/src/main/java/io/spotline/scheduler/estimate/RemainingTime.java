@@ -65,7 +65,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
 
     /**
      * Assumes that a stage continues at its own rate, and that a stage without results takes as
-     * long as the mean of the others, without their waits for the store. Requires a finished task.
+     * long as the others of its class, without their waits for the store. Requires a finished task.
      */
     public static RemainingTime extrapolateProgress(JobRun job, int slotCount, long nowMicros) {
         List<StageRun> stages =
@@ -73,8 +73,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
         double[] stageSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
         double inputSeconds = 0;
         double otherSeconds = 0;
-        double sampleSeconds = 0;
-        double sampleStageCount = 0;
+        StageClasses classes = new StageClasses(job);
         for (int index = 0; index < stages.size(); index++) {
             StageRun stage = stages.get(index);
             double progress = estimateProgress(stage, 0, nowMicros);
@@ -83,15 +82,16 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
                 inputSeconds += seconds;
                 double cpuSeconds =
                         (1 - stage.counters.storeWaitFraction) * stage.results.computeMicros / 1e6;
-                sampleSeconds += cpuSeconds / Math.min(slotCount, stage.partitions.size());
-                sampleStageCount += stage.results.getFinishedFraction();
+                classes.addSample(
+                        stage,
+                        cpuSeconds / Math.min(slotCount, stage.partitions.size()),
+                        stage.results.getFinishedFraction());
             } else {
                 otherSeconds += seconds;
-                sampleSeconds += stageSeconds[index];
-                sampleStageCount += progress;
+                classes.addSample(stage, stageSeconds[index], progress);
             }
         }
-        otherSeconds += (job.usedStageCount - stages.size()) * sampleSeconds / sampleStageCount;
+        otherSeconds += classes.estimateUnstartedSeconds();
         return new RemainingTime(inputSeconds, otherSeconds);
     }
 

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Forecast;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceEvent.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ForecastTest {
     /** 200 s of input at the store's cap, then nine stages of about 21 s. */
@@ -47,6 +51,51 @@ class ForecastTest {
                 .isCloseTo(end.getPriceWeightedWorkerSeconds(), withinPercentage(10));
         assertThat(end.getForecast().getWallSeconds())
                 .isCloseTo(end.getWallSeconds(), within(0.01));
+    }
+
+    /** Returns a chain of 20 stages, which end in combiners from {@code firstCombinerIndex} on. */
+    private static JobProfile createCombinerChain(int firstCombinerIndex, double laterFraction) {
+        List<StageProfile> stages = new ArrayList<>();
+        for (StageProfile stage :
+                SimulationTest.createChain(20, 0, StoreProfile.SPLIT).job().stages()) {
+            int index = stages.size();
+            double sizeFraction = index < firstCombinerIndex ? 1 : laterFraction;
+            stages.add(
+                    new StageProfile(
+                            stage.name(),
+                            stage.inputs(),
+                            stage.outputKind(),
+                            stage.sourceTaskCount(),
+                            0,
+                            sizeFraction * stage.rawBytes(),
+                            sizeFraction * stage.storedBytes(),
+                            (index <= firstCombinerIndex ? 1 : laterFraction)
+                                    * stage.computeSeconds(),
+                            0,
+                            0,
+                            DivisionProfile.createDefault(DivisionKind.DIVISION_KIND_BY_ORDINAL)
+                                    .withRuns(
+                                            index < firstCombinerIndex
+                                                    ? RunBoundaries.RUN_BOUNDARIES_ANY
+                                                    : RunBoundaries.RUN_BOUNDARIES_NONE)));
+        }
+        return new JobProfile("combiners", stages);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0.01", "0, 1", "1, 1"})
+    void expectsSmallStagesAfterCombinersUnlessEarlierOnesKeptTheirSize(
+            int firstCombinerIndex, double laterFraction) {
+        SimulatedJob job =
+                submitJob(
+                        0,
+                        createCombinerChain(firstCombinerIndex, laterFraction),
+                        JobOptions.newBuilder());
+
+        Forecast forecast = getReportAt(job, 45).getForecast();
+
+        assertThat(forecast.getWallSeconds())
+                .isCloseTo(getReportAt(job, 1000).getWallSeconds(), withinPercentage(20));
     }
 
     @Test

@@ -1,0 +1,124 @@
+package io.spotline.scheduler.estimate;
+
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.RunBoundaries;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.StageRun;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Predicts the time of the stages that have no result yet, from measured stages of the same class.
+ * The class depends on the size of the data that the plan leads to a stage, and on how it is read.
+ */
+final class StageClasses {
+    /** A stage is small if its data is less than this fraction of the largest stage's. */
+    private static final double SMALL_FRACTION = 1.0 / 16;
+
+    private enum StageClass {
+        /** Reads much data from a source or a shuffle. */
+        LARGE(1),
+        /** Reads much data from local files, so it neither parses, fetches nor merges. */
+        LARGE_NARROW(0.25),
+        SMALL(SMALL_FRACTION / 2);
+
+        /** The time relative to {@link #LARGE}, which weighs as much as one measured stage. */
+        final double priorWeight;
+
+        StageClass(double priorWeight) {
+            this.priorWeight = priorWeight;
+        }
+    }
+
+    private final JobRun job;
+    private final StageClass[] classesByStage;
+    private final Map<StageClass, Double> secondsByClass = new EnumMap<>(StageClass.class);
+    private final Map<StageClass, Double> stageCountsByClass = new EnumMap<>(StageClass.class);
+    private double sampleSeconds;
+    private double sampleWeight;
+
+    StageClasses(JobRun job) {
+        this.job = job;
+        classesByStage = new StageClass[job.stages.size()];
+        double[] outputBytes = new double[job.stages.size()];
+        double[] inputBytes = new double[outputBytes.length];
+        double maxBytes = 0;
+        double combinerInputBytes = 0;
+        double combinerOutputBytes = 0;
+        for (StageRun stage : job.stages) {
+            if (stage.results.count > 0) {
+                outputBytes[stage.index] =
+                        stage.results.rawBytes / stage.results.getFinishedFraction();
+                double byteCount = findInputBytes(stage, outputBytes);
+                inputBytes[stage.index] = Math.max(byteCount, outputBytes[stage.index]);
+                maxBytes = Math.max(maxBytes, outputBytes[stage.index]);
+                combinerInputBytes += endsInCombiner(stage) ? byteCount : 0;
+                combinerOutputBytes += endsInCombiner(stage) ? outputBytes[stage.index] : 0;
+            } else {
+                maxBytes = Math.max(maxBytes, (double) stage.sourceBytes);
+            }
+        }
+        // Combiners are assumed to leave little, unless this job's have kept much of a large input.
+        boolean keepsCombinedSize =
+                combinerOutputBytes > SMALL_FRACTION * maxBytes
+                        && combinerOutputBytes > 4 * SMALL_FRACTION * combinerInputBytes;
+        for (StageRun stage : job.stages) {
+            if (stage.results.count == 0 && !stage.isUnused()) {
+                inputBytes[stage.index] = findInputBytes(stage, outputBytes);
+                outputBytes[stage.index] =
+                        endsInCombiner(stage) && !keepsCombinedSize ? 0 : inputBytes[stage.index];
+            }
+            classesByStage[stage.index] =
+                    inputBytes[stage.index] < SMALL_FRACTION * maxBytes
+                            ? StageClass.SMALL
+                            : stage.inputEdges.hasNarrowEdge()
+                                    ? StageClass.LARGE_NARROW
+                                    : StageClass.LARGE;
+        }
+    }
+
+    private static double findInputBytes(StageRun stage, double[] outputBytes) {
+        double byteCount = (double) stage.sourceBytes;
+        for (StageInput input : stage.plan.getInputsList()) {
+            if (input.getKind() == InputKind.INPUT_KIND_SHUFFLE
+                    || input.getKind() == InputKind.INPUT_KIND_NARROW) {
+                byteCount = Math.max(byteCount, outputBytes[input.getStageIndex()]);
+            }
+        }
+        return byteCount;
+    }
+
+    /** A combiner is the usual reason for which a divisible, shuffled stage restricts its runs. */
+    private static boolean endsInCombiner(StageRun stage) {
+        return stage.plan.getOutputKind() == OutputKind.OUTPUT_KIND_SHUFFLED
+                && stage.plan.getDivision() != DivisionKind.DIVISION_KIND_NONE
+                && stage.plan.getRunBoundaries() != RunBoundaries.RUN_BOUNDARIES_ANY;
+    }
+
+    /** Records that {@code finishedFraction} of {@code stage} has taken {@code seconds}. */
+    void addSample(StageRun stage, double seconds, double finishedFraction) {
+        StageClass stageClass = classesByStage[stage.index];
+        secondsByClass.merge(stageClass, seconds, Double::sum);
+        stageCountsByClass.merge(stageClass, finishedFraction, Double::sum);
+        sampleSeconds += seconds;
+        sampleWeight += finishedFraction * stageClass.priorWeight;
+    }
+
+    /** Returns the time of all used stages without a result. Requires a sample. */
+    double estimateUnstartedSeconds() {
+        double seconds = 0;
+        for (StageRun stage : job.stages) {
+            if (stage.results.count == 0 && !stage.isUnused()) {
+                StageClass stageClass = classesByStage[stage.index];
+                seconds +=
+                        (secondsByClass.getOrDefault(stageClass, 0.0)
+                                        + stageClass.priorWeight * sampleSeconds / sampleWeight)
+                                / (stageCountsByClass.getOrDefault(stageClass, 0.0) + 1);
+            }
+        }
+        return seconds;
+    }
+}
