@@ -19,6 +19,7 @@ public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
+    private static final double MAX_HEDGED_STORE_WAIT_FRACTION = 0.25;
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
 
@@ -75,7 +76,7 @@ public final class Speculator {
                 boolean isHedged =
                         job.policy != PolicyKind.LINEAGE
                                 && !stage.isDivisible()
-                                && !stage.usesStore()
+                                && !isLimitedByStore(stage)
                                 && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
                                         > HEDGING_LOSS_COUNT;
                 for (Attempt attempt : stage.attempts) {
@@ -98,6 +99,11 @@ public final class Speculator {
         urgentAttempts.forEach(this::duplicateAttempt);
         // The latest attempts have the longest exposure ahead of them.
         hedgedAttempts.reversed().forEach(this::duplicateAttempt);
+    }
+
+    /** A second attempt would only take the store's bandwidth from the first. */
+    private static boolean isLimitedByStore(StageRun stage) {
+        return stage.isSink() || stage.counters.storeWaitFraction > MAX_HEDGED_STORE_WAIT_FRACTION;
     }
 
     private void duplicateAttempt(Attempt attempt) {

@@ -33,6 +33,13 @@ record CostModel(
 
     private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
+    /**
+     * On a fast network, further parity costs much more than its transfer's CPU time: it is
+     * encoded, and delays the stripes and fetches that tasks wait for. journal/full-size-nights.md
+     * has the simulations behind the value.
+     */
+    private static final double MIN_SHARD_SECONDS_PER_BYTE = 25e-9;
+
     /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
     private static final double LEVEL_OVERHEAD_SECONDS = 0.005;
 
@@ -181,7 +188,11 @@ record CostModel(
     }
 
     double estimateCopySeconds(StageRun stage) {
-        return (stage.results.estimateStoredBytes() * copyCost.secondsPerByte()
+        double secondsPerByte =
+                Math.max(
+                        copyCost.secondsPerByte(),
+                        stage.copies.grid == null ? 0 : MIN_SHARD_SECONDS_PER_BYTE);
+        return (stage.results.estimateStoredBytes() * secondsPerByte
                         + stage.partitions.size() * copyCost.secondsPerFile())
                 / slotCount;
     }

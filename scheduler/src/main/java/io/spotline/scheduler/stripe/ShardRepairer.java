@@ -48,6 +48,9 @@ public final class ShardRepairer {
     private static final long RETRY_INTERVAL_MICROS = 500_000;
     private static final long WIDE_PARITY_DELAY_MICROS = 1_500_000;
 
+    /** A stage that runs for longer gets its parity for bursts before it completes. */
+    private static final long MAX_PARITY_DELAY_MICROS = 60_000_000;
+
     private record Decoding(Codeword codeword, WorkerState worker) {}
 
     private record OrderKey(
@@ -61,6 +64,7 @@ public final class ShardRepairer {
     private final Map<StageGrid, Integer> shardCountsByGrid = new HashMap<>();
 
     private final Set<Partition> deferredFiles = new LinkedHashSet<>();
+    private final DecodingQueue decodingQueue = new DecodingQueue();
     private final Fleet fleet;
     private final ShardCatalog catalog;
     private final GridPlacement placement;
@@ -108,6 +112,7 @@ public final class ShardRepairer {
                 repairFiles(grid, shardCount, entry.getValue());
             }
         }
+        decodingQueue.offerFiles(grid -> isInUse(grid.stage), this::tryStartDecoding);
     }
 
     private void retryDeferredFiles() {
@@ -124,10 +129,11 @@ public final class ShardRepairer {
                         || stage.checkpoint.state == CheckpointState.PENDING
                         || !stage.attempts.isEmpty();
         // Each holder sends the parity for bursts in one batch, after the readers' first fetches.
-        boolean isWide =
-                stage.isCompleted()
-                        && outbox.getNowMicros()
-                                >= stage.progress.endMicros + WIDE_PARITY_DELAY_MICROS;
+        long wideMicros = stage.progress.startMicros + MAX_PARITY_DELAY_MICROS;
+        if (stage.isCompleted()) {
+            wideMicros = Math.min(wideMicros, stage.progress.endMicros + WIDE_PARITY_DELAY_MICROS);
+        }
+        boolean isWide = outbox.getNowMicros() >= wideMicros;
         int copyCount = isWide ? stage.copies.targetCount : StageGrid.BASE_COPY_COUNT;
         return isRepaired && !stage.job.isEnding ? grid.countShards(copyCount) : 0;
     }
@@ -163,7 +169,7 @@ public final class ShardRepairer {
                 continue;
             }
             if (file.holders.isEmpty()) {
-                startDecoding(file);
+                decodingQueue.addFile(Objects.requireNonNull(file.codeword).row, file);
             } else {
                 orderShards(file, grid, shardCount, isInUse, ordersByKey);
             }
@@ -220,10 +226,19 @@ public final class ShardRepairer {
                 .addDigests(file.digest);
     }
 
-    private void startDecoding(Partition file) {
-        Codeword codeword = Objects.requireNonNull(file.codeword);
-        if (decodedCodewords.contains(codeword)) {
-            return;
+    /** Returns false if {@code file} has to wait because its decoders are busy. */
+    private boolean tryStartDecoding(Partition file) {
+        Codeword codeword = file.codeword;
+        if (codeword == null
+                || decodedCodewords.contains(codeword)
+                || !file.holders.isEmpty()
+                || !file.isCurrent()
+                || !file.isAvailable()) {
+            return true;
+        }
+        if (chooseShardCount(codeword.row.grid) == 0) {
+            catalog.markChanged(file);
+            return true;
         }
         WorkerState worker =
                 chooseDecoder(placement.streamProducers(codeword.row), file)
@@ -237,8 +252,11 @@ public final class ShardRepairer {
                                                         fleet.getWorkersByLoad().stream(), file))
                         .orElse(null);
         if (worker == null) {
+            if (fleet.getWorkersByLoad().stream().anyMatch(other -> canDecode(other, file))) {
+                return false;
+            }
             deferredFiles.add(file);
-            return;
+            return true;
         }
         Transfer.Builder transfer =
                 file.createTransfer(outbox.createId(), TransferKind.TRANSFER_KIND_DECODE)
@@ -249,6 +267,7 @@ public final class ShardRepairer {
         decodedCodewords.add(codeword);
         decodingCounts.merge(worker, 1, Integer::sum);
         outbox.getMessage(worker).addTransfers(transfer);
+        return true;
     }
 
     private Optional<WorkerState> chooseDecoder(Stream<WorkerState> workers, Partition file) {
@@ -281,7 +300,6 @@ public final class ShardRepairer {
         }
         Codeword codeword = decoding.codeword();
         endDecoding(decoding);
-        retryDeferredFiles();
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
             return;
         }

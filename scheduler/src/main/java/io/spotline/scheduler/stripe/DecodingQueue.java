@@ -1,0 +1,50 @@
+package io.spotline.scheduler.stripe;
+
+import io.spotline.scheduler.state.GridRow;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageGrid;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The files that wait for a free decoder. The files of one row have the same decoders, so a pass
+ * examines one waiting file per row, although a burst leaves 100,000 of them on a large fleet.
+ */
+final class DecodingQueue {
+    private final Map<GridRow, Set<Partition>> filesByRow = new LinkedHashMap<>();
+
+    void addFile(GridRow row, Partition file) {
+        filesByRow.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(file);
+    }
+
+    /**
+     * Offers each row's files to {@code fileHandler} until it declines one, which stays queued. The
+     * grids that match {@code urgencyFilter} go first, and later stages before earlier ones.
+     */
+    void offerFiles(Predicate<StageGrid> urgencyFilter, Predicate<Partition> fileHandler) {
+        if (filesByRow.isEmpty()) {
+            return;
+        }
+        List<Map.Entry<GridRow, Set<Partition>>> entries =
+                filesByRow.entrySet().stream()
+                        .sorted(
+                                Map.Entry.comparingByKey(
+                                        Comparator.<GridRow, Boolean>comparing(
+                                                        row -> !urgencyFilter.test(row.grid))
+                                                .thenComparingInt(row -> -row.grid.stage.index)))
+                        .toList();
+        for (Map.Entry<GridRow, Set<Partition>> entry : entries) {
+            Iterator<Partition> files = entry.getValue().iterator();
+            while (files.hasNext() && fileHandler.test(files.next())) {
+                files.remove();
+            }
+        }
+        filesByRow.values().removeIf(Set::isEmpty);
+    }
+}
