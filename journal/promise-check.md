@@ -339,6 +339,7 @@ the first 12 jobs and the fault kinds of every seed below 12000 equals that of `
 | --- | --- | --- | --- | --- |
 | 34 | One broken worker failed a job 0.1 s after the others were killed. | The 15 s of waiting for replacements start at the task's first failure, not at the loss. | 13007 | Fixed: the wait also follows each loss of a machine that has not failed the task |
 | 35 | **A completed output had about 1,000 of 9,000 rows in another job's locale**, without any fault. | That job changed the locale by reflection. The JVM's settings are compared when a task ends, but not before a piece is stored. With 5 ms per row, 3 of 4 jobs were wrong, and 0 of 8 in a build that also compares there. | 13011, 13012, 13021 | Fixed: the settings are compared before every result. The four seeds pass at `e82c5ff`. Since then, the class loader recognizes this job's reflection, so only `JvmStateIT` reaches the comparison. |
+| 36 | A wide job with `copies-2` was still running when the completion timeout ended. | Not established. Its tasks completed steadily, but took 40 to 90 ms each, at a load average of 140 on 32 cores. Without faults, at a load average of 55, they took 4.7 ms, and 4.5 ms in a simultaneous run of 0.2.0. A second run of the seed passed, but a rival with another policy won the output, so it is no evidence. | 8811 | Open; probably CPU starvation |
 
 - In seed 13007 the fault also repeated at once, and had left the broken worker alone for 17 s. That was not intended, and it now pauses for 4 to 6 s.
 - In seed 13019 a probe was ahead of a divided function, so each range logged it again, which `failover` took for a repeated task. The probe is gone.
