@@ -82,6 +82,21 @@ public final class ByteArrays {
         return Math.min(index, end);
     }
 
+    /** Returns a bit for each of the 32 bytes from {@code index} that is a line feed or below. */
+    static int markControlBytes(byte[] bytes, int index) {
+        return markControlBytes(getWord(bytes, index))
+                | (markControlBytes(getWord(bytes, index + 8)) << 8)
+                | (markControlBytes(getWord(bytes, index + 16)) << 16)
+                | (markControlBytes(getWord(bytes, index + 24)) << 24);
+    }
+
+    private static int markControlBytes(long word) {
+        long marks =
+                ~(((word & ~HIGH_BITS) + (Byte.MAX_VALUE - '\n') * LOW_BITS) | word) & HIGH_BITS;
+        // The product has the high bit of each byte in its top byte.
+        return (int) ((marks * 0x0002040810204081L) >>> 56);
+    }
+
     /** Returns whether the range, which decoded to {@code text}, is valid UTF-8. */
     static boolean isExactDecoding(String text, byte[] bytes, int start, int end) {
         // An invalid sequence becomes U+FFFD, which then encodes to other bytes.

@@ -120,6 +120,36 @@ public final class LineReader implements Closeable {
     }
 
     /**
+     * A fast path of {@link #readLine} that splits the line at its tabs in the same pass. It
+     * declines a line near the end of the buffer, so false proves nothing.
+     */
+    boolean tryReadFields(ByteFields fields) {
+        if (bufferOffset + position > splitLength) {
+            return false;
+        }
+        byte[] bytes = buffer;
+        int fieldStart = position;
+        fields.clearFields(bytes);
+        for (int index = position; index <= limit - Integer.SIZE; index += Integer.SIZE) {
+            for (int marks = ByteArrays.markControlBytes(bytes, index);
+                    marks != 0;
+                    marks &= marks - 1) {
+                int end = index + Integer.numberOfTrailingZeros(marks);
+                if (bytes[end] == LINE_FEED) {
+                    advanceLine(end);
+                    fields.addField(fieldStart, lineEnd);
+                    return true;
+                }
+                if (bytes[end] == '\t') {
+                    fields.addField(fieldStart, end);
+                    fieldStart = end + 1;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
      * Returns the first byte of a later line (its terminator if it is empty), or -1 at the end of
      * the file. Invalidates the range of the current line.
      *

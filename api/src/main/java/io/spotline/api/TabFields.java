@@ -2,6 +2,8 @@ package io.spotline.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.IOException;
+
 /** The tab-separated fields of a {@link LineReader}'s current line. Quotes are ordinary text. */
 public final class TabFields extends ByteFields {
     private final LineReader lines;
@@ -16,6 +18,17 @@ public final class TabFields extends ByteFields {
         this.lines = lines;
         this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
         this.isEmptyNull = options.nullMarker().orElse("").isEmpty();
+    }
+
+    /**
+     * Advances to the split's next line that is not blank, splits it, and returns the number of
+     * fields; or 0 at the end of the split.
+     */
+    public int readRow() throws IOException {
+        if (lines.tryReadFields(this) && !lines.isBlank()) {
+            return getFieldCount();
+        }
+        return lines.readNonBlankLine() ? splitLine() : 0;
     }
 
     /** Splits the current line and returns the number of fields. */

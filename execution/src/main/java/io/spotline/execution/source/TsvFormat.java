@@ -63,8 +63,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
             TabFields fields = new TabFields(lines, options);
             // With a null marker, a row of only tabs is a record of empty strings or of nulls.
             boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty();
-            while (lines.readNonBlankLine()) {
-                int fieldCount = fields.splitLine();
+            for (int fieldCount = fields.readRow(); fieldCount > 0; fieldCount = fields.readRow()) {
                 boolean hasOnlyTabs = lines.getLength() == fieldCount - 1;
                 if (skipsEmptyRows && hasOnlyTabs) {
                     continue;

@@ -1,14 +1,20 @@
 package io.spotline.execution.source;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.CsvOptions;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TsvOptions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.DayOfWeek;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -25,6 +31,8 @@ class TableFormatsTest {
             long a, short b, Byte c, double d, Float e, boolean f, char g, DayOfWeek h, byte[] i) {}
 
     private record Longs(long first, long second) {}
+
+    private record Texts(byte[] first, byte[] second, byte[] third) {}
 
     private record Nested(List<String> names) {}
 
@@ -47,6 +55,41 @@ class TableFormatsTest {
                                 'é',
                                 DayOfWeek.MONDAY,
                                 new byte[] {'A', 'C', 'G', 'T'}));
+    }
+
+    @Property(tries = 20)
+    void splitsRowsOfAnyLengthAndBytes(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        // The neighbors of tab and line feed, also with the high bit.
+        byte[] alphabet = {0, 8, 11, 'a', 'b', 'c', (byte) 0x89, (byte) 0x8a, (byte) 0xff};
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        // Control bytes at the start would identify a binary file.
+        content.writeBytes("\n".repeat(10_000).getBytes(US_ASCII));
+        List<Texts> expected = new ArrayList<>();
+        while (content.size() < 70_000) {
+            byte[][] fields = new byte[3][];
+            for (int index = 0; index < fields.length; index++) {
+                fields[index] = new byte[1 + random.nextInt(40)];
+                for (int offset = 0; offset < fields[index].length; offset++) {
+                    fields[index][offset] = alphabet[random.nextInt(alphabet.length)];
+                }
+                content.writeBytes(fields[index]);
+                String end = List.of("\n", "\r\n", "\n\n", "\n  \r\n").get(random.nextInt(4));
+                content.writeBytes((index < 2 ? "\t" : end).getBytes(US_ASCII));
+            }
+            expected.add(new Texts(fields[0], fields[1], fields[2]));
+        }
+
+        List<Texts> rows =
+                new InMemoryObject(content.toByteArray())
+                        .readRecords(
+                                new TsvFormat<>(Texts.class, TsvOptions.DEFAULT),
+                                500 + random.nextInt(100_000));
+
+        Function<Texts, String> formatRow =
+                row -> Arrays.deepToString(new byte[][] {row.first, row.second, row.third});
+        assertThat(rows.stream().map(formatRow).toList())
+                .isEqualTo(expected.stream().map(formatRow).toList());
     }
 
     @Test
