@@ -27,6 +27,7 @@ public final class PartitionFile {
     static final int MAX_BUCKET_COUNT = 1 << 15;
     private static final int MAGIC = 0x50_4c_50_53;
     private static final int VERSION = 1;
+    private static final int BUCKET_COUNT_OFFSET = 3 * Long.BYTES;
     private static final int FOOTER_BYTES = 3 * Long.BYTES + 4 * Integer.BYTES;
 
     private final long[] bucketOffsets;
@@ -46,13 +47,37 @@ public final class PartitionFile {
 
     /** Reads and verifies the index and the footer, but not the blocks. */
     public static PartitionFile readIndex(Path file) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            return readIndex(mapFile(file, arena));
+        // Removing a mapping would interrupt every core that runs a thread of this process.
+        try (FileChannel channel = FileChannel.open(file)) {
+            long fileBytes = channel.size();
+            ByteBuffer footer = copyTail(readTail(channel, fileBytes, FOOTER_BYTES), FOOTER_BYTES);
+            int bucketCount = Math.clamp(footer.getInt(BUCKET_COUNT_OFFSET), 1, MAX_BUCKET_COUNT);
+            return parseTrailer(
+                    readTail(channel, fileBytes, computeTrailerBytes(bucketCount)), fileBytes);
         }
     }
 
     /** Like {@link #readIndex(Path)}, for the contents of a whole file. */
     public static PartitionFile readIndex(MemorySegment file) throws CorruptPartitionException {
+        return parseTrailer(file, file.byteSize());
+    }
+
+    private static MemorySegment readTail(FileChannel channel, long fileBytes, int maxLength)
+            throws IOException {
+        byte[] tail = new byte[(int) Math.min(fileBytes, maxLength)];
+        ByteBuffer target = ByteBuffer.wrap(tail);
+        while (target.hasRemaining()) {
+            if (channel.read(target, fileBytes - target.remaining()) < 0) {
+                throw new CorruptPartitionException(
+                        "The partition file was truncated while it was read");
+            }
+        }
+        return MemorySegment.ofArray(tail);
+    }
+
+    /** {@code file} is the whole file or an end of it that includes the trailer. */
+    private static PartitionFile parseTrailer(MemorySegment file, long fileBytes)
+            throws CorruptPartitionException {
         ByteBuffer footer = copyTail(file, FOOTER_BYTES);
         long digest = footer.getLong();
         long recordCount = footer.getLong();
@@ -74,10 +99,10 @@ public final class PartitionFile {
         long[] bucketOffsets = new long[bucketCount + 2];
         trailer.asLongBuffer().get(bucketOffsets);
         PartitionFile index = new PartitionFile(bucketOffsets, digest, recordCount, rawBytes);
-        if (index.getStoredBytes() != file.byteSize()) {
+        if (index.getStoredBytes() != fileBytes) {
             throw new CorruptPartitionException(
                     "The partition file has %d bytes, but its index describes %d"
-                            .formatted(file.byteSize(), index.getStoredBytes()));
+                            .formatted(fileBytes, index.getStoredBytes()));
         }
         return index;
     }

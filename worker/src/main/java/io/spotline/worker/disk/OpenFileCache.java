@@ -4,19 +4,40 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.spotline.execution.partition.PartitionFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The descriptors and indexes of the most recently read partition files. Thread-safe. */
+/**
+ * The descriptors and indexes of partition files. Thread-safe.
+ *
+ * <p>Each task of a shuffle reads all files in the same order, so the least recently used file is
+ * the next one. A random eviction keeps most hits when the files slightly exceed the capacity.
+ */
 final class OpenFileCache {
     // The other descriptors are for sockets, spill files and job code.
-    private static final long MAX_FILE_COUNT = Math.min(1024, getDescriptorLimit() / 4);
+    private static final long MAX_FILE_COUNT = Math.min(16_384, getDescriptorLimit() / 4);
     private static final long MAX_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-    private final LinkedHashMap<Long, Entry> entriesByFileId = new LinkedHashMap<>(16, 0.75f, true);
+    private final long maxFileCount;
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<Long, Integer> indexesByFileId = new HashMap<>();
     private long indexBytes;
 
-    record Entry(OpenFile file, PartitionFile index) {
+    OpenFileCache() {
+        this(MAX_FILE_COUNT);
+    }
+
+    OpenFileCache(long maxFileCount) {
+        this.maxFileCount = maxFileCount;
+    }
+
+    record Entry(long fileId, OpenFile file, PartitionFile index) {
         long getIndexBytes() {
             return (long) index.getBucketCount() * Long.BYTES;
         }
@@ -29,10 +50,12 @@ final class OpenFileCache {
 
     /** Returns an entry whose file the caller must release, or null. */
     synchronized @Nullable Entry acquireEntry(long fileId) {
-        Entry entry = entriesByFileId.get(fileId);
-        if (entry != null) {
-            entry.file().retain();
+        Integer index = indexesByFileId.get(fileId);
+        if (index == null) {
+            return null;
         }
+        Entry entry = entries.get(index);
+        entry.file().retain();
         return entry;
     }
 
@@ -43,31 +66,44 @@ final class OpenFileCache {
     Entry loadEntry(StoredPartition partition) throws IOException {
         PartitionFile index =
                 StoredPartition.readIndex(partition.getPath(), partition.getInfo().getDigest());
-        Entry entry = new Entry(new OpenFile(partition.getPath(), partition.getFile()), index);
+        Entry entry =
+                new Entry(
+                        partition.getFileId(),
+                        new OpenFile(partition.getPath(), partition.getFile()),
+                        index);
         entry.file().retain();
         synchronized (this) {
-            releaseEntry(entriesByFileId.put(partition.getFileId(), entry));
-            indexBytes += entry.getIndexBytes();
-            while (entriesByFileId.size() > MAX_FILE_COUNT || indexBytes > MAX_INDEX_BYTES) {
-                releaseEntry(entriesByFileId.pollFirstEntry().getValue());
+            removeEntry(entry.fileId());
+            while (!entries.isEmpty()
+                    && (entries.size() >= maxFileCount
+                            || indexBytes + entry.getIndexBytes() > MAX_INDEX_BYTES)) {
+                removeEntry(entries.get(random.nextInt(entries.size())).fileId());
             }
+            indexesByFileId.put(entry.fileId(), entries.size());
+            entries.add(entry);
+            indexBytes += entry.getIndexBytes();
         }
         return entry;
     }
 
     synchronized void removeEntry(long fileId) {
-        releaseEntry(entriesByFileId.remove(fileId));
+        Integer index = indexesByFileId.remove(fileId);
+        if (index == null) {
+            return;
+        }
+        Entry entry = entries.get(index);
+        Entry lastEntry = entries.removeLast();
+        if (index < entries.size()) {
+            entries.set(index, lastEntry);
+            indexesByFileId.put(lastEntry.fileId(), index);
+        }
+        indexBytes -= entry.getIndexBytes();
+        entry.file().release();
     }
 
     synchronized void removeAllEntries() {
-        entriesByFileId.values().forEach(this::releaseEntry);
-        entriesByFileId.clear();
-    }
-
-    private void releaseEntry(@Nullable Entry entry) {
-        if (entry != null) {
-            indexBytes -= entry.getIndexBytes();
-            entry.file().release();
+        while (!entries.isEmpty()) {
+            removeEntry(entries.getLast().fileId());
         }
     }
 }
