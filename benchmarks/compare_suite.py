@@ -56,8 +56,10 @@ TRIVIAL = Workload("trivial", "suite.TrivialJob", 1)
 WORKLOADS = {
     "sort": Workload("sort", "suite.SortJob", 40_000_000),
     "skewed-join": Workload("skewed-join", "suite.SkewedJoinJob", 100_000_000),
+    "multi-join": Workload("multi-join", "suite.MultiJoinJob", 60_000_000),
     "aggregation": Workload("aggregation", "suite.AggregationJob", 100_000_000),
     "iterative": Workload("iterative", "suite.IterativeJob", 500_000),
+    "iterative-join": Workload("iterative-join", "suite.IterativeJoinJob", 40_000_000),
     "small-files": Workload("small-files", "suite.SmallFilesJob", 1_000_000),
     "trivial": TRIVIAL,
     "sort-spill": Workload("sort", "suite.SortJob", 40_000_000, SMALL_MEMORY_FLEET),
@@ -92,7 +94,12 @@ def run_spotline_cases(
 def run_duckdb_cases(benchmark: Benchmark, fleet: Fleet, cases: list[Case]) -> CaseRuns:
     with start_duckdb(benchmark, fleet) as duckdb:
         for case in cases:
-            yield case, duckdb.run_job(case.workload.name, case.input_directory)
+            yield (
+                case,
+                duckdb.run_job(
+                    case.workload.name, case.input_directory, case.row_count
+                ),
+            )
 
 
 def run_spark_cases(benchmark: Benchmark, fleet: Fleet, cases: list[Case]) -> CaseRuns:

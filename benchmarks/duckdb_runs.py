@@ -14,6 +14,7 @@ ARTIFACT = "org.duckdb:duckdb_jdbc:2.0.0.1"
 RUNNER_SOURCE = REPOSITORY / "benchmarks" / "duckdb" / "RunStatements.java"
 TSV_OPTIONS = "delim '\t', header false, quote '', escape ''"
 KEY_VALUE_COLUMNS = {"key": "BIGINT", "value": "BIGINT"}
+PRODUCT_COLUMNS = {"id": "BIGINT", "category": "BIGINT", "price": "BIGINT"}
 # The columns of each input table, and the query, by workload.
 QUERIES = {
     # DuckDB's sort need not be stable. Two of 40M keys are equal for 1 seed in 1,400.
@@ -22,10 +23,7 @@ QUERIES = {
         "SELECT * FROM {rows} ORDER BY key",
     ),
     "skewed-join": (
-        {
-            "rows": KEY_VALUE_COLUMNS,
-            "products": {"id": "BIGINT", "category": "BIGINT", "price": "BIGINT"},
-        },
+        {"rows": KEY_VALUE_COLUMNS, "products": PRODUCT_COLUMNS},
         (
             "SELECT category, count(*), sum(value * price) "
             "FROM {rows} JOIN {products} ON key = id GROUP BY 1 ORDER BY 1"
@@ -38,6 +36,48 @@ QUERIES = {
             "(SELECT key, count(*) AS row_count, sum(value)::BIGINT AS total "
             "FROM {rows} GROUP BY key) GROUP BY 1 ORDER BY 1"
         ),
+    ),
+    "multi-join": (
+        {
+            "rows": {
+                "order_id": "BIGINT",
+                "product_id": "BIGINT",
+                "quantity": "BIGINT",
+            },
+            "products": PRODUCT_COLUMNS,
+            "orders": KEY_VALUE_COLUMNS,
+            "customers": KEY_VALUE_COLUMNS,
+        },
+        (
+            "SELECT customers.value, count(*), sum(quantity * price) "
+            "FROM {rows} JOIN {products} ON product_id = id AND category < 100 "
+            "JOIN {orders} orders ON order_id = orders.key "
+            "JOIN {customers} customers ON orders.value = customers.key GROUP BY 1 ORDER BY 1"
+        ),
+    ),
+    "iterative": (
+        {"rows": KEY_VALUE_COLUMNS},
+        (
+            "WITH RECURSIVE ranks AS (SELECT 0 AS round, * FROM {rows} UNION ALL "
+            "SELECT round + 1, target, sum(75 + value * 7 // 16)::BIGINT FROM (SELECT round, value, "
+            "unnest([key + 1, key * key + 7]) % {row_count} AS target "
+            "FROM ranks WHERE round < 100) GROUP BY round, target) "
+            "SELECT key, value FROM ranks WHERE round = 100 ORDER BY 1"
+        ),
+    ),
+    "iterative-join": (
+        {"rows": KEY_VALUE_COLUMNS, "edges": KEY_VALUE_COLUMNS},
+        (
+            "WITH RECURSIVE edges AS MATERIALIZED (SELECT * FROM {edges}), "
+            "ranks AS (SELECT 0 AS round, * FROM {rows} UNION ALL "
+            "SELECT round + 1, edges.value, sum(20 + ranks.value * 7 // 64)::BIGINT "
+            "FROM edges JOIN ranks ON edges.key = ranks.key WHERE round < 10 GROUP BY round, edges.value) "
+            "SELECT key, value FROM ranks WHERE round = 10 ORDER BY 1"
+        ),
+    ),
+    "small-files": (
+        {"rows": KEY_VALUE_COLUMNS},
+        "SELECT key, sum(value) FROM {rows} GROUP BY 1 ORDER BY 1",
     ),
 }
 
@@ -60,7 +100,7 @@ class DuckDbProcess:
             raise RuntimeError(f"DuckDB exited during: {statement}")
         return float(line)
 
-    def run_job(self, workload: str, input_directory: Path) -> Run:
+    def run_job(self, workload: str, input_directory: Path, row_count: int) -> Run:
         columns_by_table, query = QUERIES[workload]
         scans = {
             table: f"read_csv({quote_path(input_directory / table / '*')}, delim='\t', "
@@ -71,7 +111,7 @@ class DuckDbProcess:
         part = output_directory / "result" / "part-0"
         part.parent.mkdir(parents=True)
         seconds = self.run_statement(
-            f"COPY ({query.format(**scans)}) TO {quote_path(part)} (format csv, {TSV_OPTIONS})"
+            f"COPY ({query.format(row_count=row_count, **scans)}) TO {quote_path(part)} (format csv, {TSV_OPTIONS})"
         )
         run = Run("completed", seconds, digest_outputs(output_directory))
         shutil.rmtree(output_directory)

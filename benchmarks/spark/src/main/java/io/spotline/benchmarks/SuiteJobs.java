@@ -15,7 +15,10 @@ import scala.Tuple2;
  */
 final class SuiteJobs {
     private static final int ROUND_COUNT = 100;
+    private static final int JOIN_ROUND_COUNT = 10;
     private static final String FIRST_FIELD = "bigint(substring_index(value, '\\t', 1))";
+    private static final String SECOND_FIELD =
+            "bigint(substring_index(substring_index(value, '\\t', 2), '\\t', -1))";
     private static final String LAST_FIELD = "bigint(substring_index(value, '\\t', -1))";
 
     private final SparkSession spark;
@@ -34,6 +37,8 @@ final class SuiteJobs {
                 switch (workload) {
                     case "sort" -> spark.read().text(inputUri + "/rows").sort("value");
                     case "skewed-join" -> joinSales();
+                    case "multi-join" -> joinFourTables();
+                    case "iterative-join" -> joinEdges();
                     case "aggregation" -> aggregateKeys();
                     case "iterative" -> computeRanks(rowCount);
                     case "small-files" -> sortSmallResult(readRows().groupBy("key").sum("value"));
@@ -44,9 +49,20 @@ final class SuiteJobs {
     }
 
     private Dataset<Row> readRows() {
+        return readTable("rows");
+    }
+
+    private Dataset<Row> readTable(String tableName) {
         return spark.read()
-                .text(inputUri + "/rows")
+                .text(inputUri + "/" + tableName)
                 .selectExpr(FIRST_FIELD + " AS key", LAST_FIELD + " AS value");
+    }
+
+    private Dataset<Row> readThreeColumns(String tableName, String... columnNames) {
+        return spark.read()
+                .text(inputUri + "/" + tableName)
+                .selectExpr(FIRST_FIELD, SECOND_FIELD, LAST_FIELD)
+                .toDF(columnNames);
     }
 
     /** Sorts in one task, which avoids the sampling pass of a range partitioning. */
@@ -60,18 +76,44 @@ final class SuiteJobs {
 
     private Dataset<Row> joinSales() {
         readRows().createOrReplaceTempView("sales");
-        spark.read()
-                .text(inputUri + "/products")
-                .selectExpr(
-                        FIRST_FIELD + " AS id",
-                        "bigint(substring_index(substring_index(value, '\\t', 2), '\\t', -1)) AS category",
-                        LAST_FIELD + " AS price")
-                .createOrReplaceTempView("products");
+        readThreeColumns("products", "id", "category", "price").createOrReplaceTempView("products");
         return sortSmallResult(
                 spark.sql(
                         """
                 SELECT /*+ SHUFFLE_HASH(products) */ category AS key, count(*), sum(value * price)
                 FROM sales JOIN products ON sales.key = id GROUP BY category"""));
+    }
+
+    private Dataset<Row> joinFourTables() {
+        readThreeColumns("rows", "order_id", "product_id", "quantity")
+                .createOrReplaceTempView("order_lines");
+        readThreeColumns("products", "id", "category", "price").createOrReplaceTempView("products");
+        readTable("orders").createOrReplaceTempView("orders");
+        readTable("customers").createOrReplaceTempView("customers");
+        return sortSmallResult(
+                spark.sql(
+                        """
+                SELECT /*+ BROADCAST(products), SHUFFLE_HASH(orders, customers) */
+                  customers.value AS key, count(*), sum(quantity * price)
+                FROM order_lines JOIN products ON product_id = id AND category < 100
+                  JOIN orders ON order_id = orders.key JOIN customers ON orders.value = customers.key
+                GROUP BY customers.value"""));
+    }
+
+    /** All rounds reuse one shuffle of the edges, and the ranks keep their partitioning. */
+    private Dataset<Row> joinEdges() {
+        readTable("edges").createOrReplaceTempView("edges");
+        Dataset<Row> ranks = readRows();
+        for (int round = 0; round < JOIN_ROUND_COUNT; round++) {
+            ranks.createOrReplaceTempView("ranks");
+            ranks =
+                    spark.sql(
+                            """
+                    SELECT /*+ SHUFFLE_HASH(ranks) */
+                      edges.value AS key, sum(20 + ranks.value * 7 DIV 64) AS value
+                    FROM edges JOIN ranks ON edges.key = ranks.key GROUP BY edges.value""");
+        }
+        return sortSmallResult(ranks);
     }
 
     /** Keys are nearly unique per task, so the rows are shuffled without partial aggregation. */

@@ -19,6 +19,11 @@ public final class GenerateSuiteInput {
     private static final int ROWS_PER_SMALL_FILE = 100;
     private static final int SALES_PER_PRODUCT = 5;
     private static final int CATEGORY_COUNT = 1000;
+    private static final int LINES_PER_ORDER = 4;
+    private static final int LINES_PER_PRODUCT = 30;
+    private static final int ORDERS_PER_CUSTOMER = 10;
+    private static final int REGION_COUNT = 25;
+    private static final int EDGES_PER_NODE = 8;
 
     @FunctionalInterface
     private interface RowGenerator {
@@ -66,16 +71,35 @@ public final class GenerateSuiteInput {
                         ROWS_PER_FILE,
                         (random, _) ->
                                 drawZipfIndex(random, productCount) + "\t" + random.nextInt(100));
+                writeProducts(productCount);
+            }
+            case "multi-join" -> {
+                int orderCount = Math.ceilDiv(rowCount, LINES_PER_ORDER);
+                int customerCount = Math.ceilDiv(orderCount, ORDERS_PER_CUSTOMER);
+                int productCount = Math.ceilDiv(rowCount, LINES_PER_PRODUCT);
                 writeTable(
-                        "products",
-                        productCount,
+                        "rows",
+                        rowCount,
                         ROWS_PER_FILE,
-                        (random, id) ->
-                                id
+                        (random, index) ->
+                                index / LINES_PER_ORDER
                                         + "\t"
-                                        + random.nextInt(CATEGORY_COUNT)
+                                        + random.nextInt(productCount)
                                         + "\t"
-                                        + random.nextInt(10_000));
+                                        + random.nextInt(100));
+                writeKeyValues("orders", orderCount, customerCount);
+                writeKeyValues("customers", customerCount, REGION_COUNT);
+                writeProducts(productCount);
+            }
+            case "iterative-join" -> {
+                int nodeCount = Math.ceilDiv(rowCount, EDGES_PER_NODE);
+                writeKeyValues("rows", nodeCount, 1_000_000);
+                writeTable(
+                        "edges",
+                        rowCount,
+                        ROWS_PER_FILE,
+                        (random, index) ->
+                                index / EDGES_PER_NODE + "\t" + drawZipfIndex(random, nodeCount));
             }
             case "aggregation" ->
                     writeTable(
@@ -86,12 +110,7 @@ public final class GenerateSuiteInput {
                                     random.nextInt(Math.ceilDiv(rowCount, 2))
                                             + "\t"
                                             + random.nextInt(1_000_000));
-            case "iterative" ->
-                    writeTable(
-                            "rows",
-                            rowCount,
-                            ROWS_PER_FILE,
-                            (random, node) -> node + "\t" + random.nextInt(1_000_000));
+            case "iterative" -> writeKeyValues("rows", rowCount, 1_000_000);
             case "small-files" ->
                     writeTable(
                             "rows",
@@ -101,9 +120,27 @@ public final class GenerateSuiteInput {
             case "trivial" -> Files.createDirectories(outputDirectory);
             default ->
                     throw new IllegalArgumentException(
-                            "WORKLOAD must be sort, skewed-join, aggregation, iterative, small-files or trivial: "
+                            "WORKLOAD must be sort, skewed-join, multi-join, aggregation, iterative, iterative-join, small-files or trivial: "
                                     + workload);
         }
+    }
+
+    private void writeProducts(int productCount) throws IOException {
+        writeTable(
+                "products",
+                productCount,
+                ROWS_PER_FILE,
+                (random, id) ->
+                        id + "\t" + random.nextInt(CATEGORY_COUNT) + "\t" + random.nextInt(10_000));
+    }
+
+    /** Writes consecutive keys from 0, with uniform values below {@code valueCount}. */
+    private void writeKeyValues(String name, int rowCount, int valueCount) throws IOException {
+        writeTable(
+                name,
+                rowCount,
+                ROWS_PER_FILE,
+                (random, key) -> key + "\t" + random.nextInt(valueCount));
     }
 
     /** The payload starts with the row index, so a sort of whole lines equals a stable sort. */

@@ -6,7 +6,12 @@ import io.spotline.api.Pipeline;
 /** The row of most suite inputs. */
 record KeyValue(long key, long value) {
     static Dataset<KeyValue> readRows(Pipeline pipeline) {
-        return pipeline.readTsv(pipeline.getArgument("input") + "/rows/*", KeyValue.class);
+        return readTable(pipeline, "rows");
+    }
+
+    static Dataset<KeyValue> readTable(Pipeline pipeline, String tableName) {
+        return pipeline.readTsv(
+                pipeline.getArgument("input") + "/" + tableName + "/*", KeyValue.class);
     }
 
     static Dataset<KeyValue> sumByKey(Dataset<KeyValue> rows) {

@@ -9,12 +9,10 @@ import io.spotline.api.Pipeline;
  * input. Writes the sale count and the revenue per category.
  */
 public final class SkewedJoinJob implements Job {
-    record Product(long id, long category, long price) {}
 
     @Override
     public void define(Pipeline pipeline) {
-        Dataset<Product> products =
-                pipeline.readTsv(pipeline.getArgument("input") + "/products/*", Product.class);
+        Dataset<Product> products = Product.readProducts(pipeline);
         Dataset<Total> revenues =
                 KeyValue.readRows(pipeline)
                         .keyByLong(KeyValue::key)

@@ -74,6 +74,43 @@ class SuiteTest {
     }
 
     @Test
+    void joinsFourTables() throws Exception {
+        List<String> result = runJob("multi-join", new MultiJoinJob());
+
+        List<long[]> products = readTable("products");
+        List<long[]> orders = readTable("orders");
+        List<long[]> customers = readTable("customers");
+        Map<Long, long[]> expected = new TreeMap<>();
+        for (long[] line : readTable("rows")) {
+            long[] product = products.get((int) line[1]);
+            if (product[1] < 100) {
+                long[] customer = customers.get((int) orders.get((int) line[0])[1]);
+                addRow(expected, customer[1], line[2] * product[2]);
+            }
+        }
+        assertThat(result).isNotEmpty().isEqualTo(formatTotals(expected, "%d\t%d\t%d"));
+    }
+
+    @Test
+    void joinsTheEdgesInEachOf10Rounds() throws Exception {
+        List<String> result = runJob("iterative-join", new IterativeJoinJob());
+
+        List<long[]> edges = readTable("edges");
+        Map<Long, long[]> ranks = sumRows();
+        for (int round = 0; round < 10; round++) {
+            Map<Long, long[]> nextRanks = new TreeMap<>();
+            for (long[] edge : edges) {
+                long[] source = ranks.get(edge[0]);
+                if (source != null) {
+                    addRow(nextRanks, edge[1], 20 + source[1] * 7 / 64);
+                }
+            }
+            ranks = nextRanks;
+        }
+        assertThat(result).isNotEmpty().isEqualTo(formatTotals(ranks, "%d\t%3$d"));
+    }
+
+    @Test
     void sumsSmallFiles() throws Exception {
         assertThat(runJob("small-files", new SmallFilesJob()))
                 .isEqualTo(formatTotals(sumRows(), "%d\t%3$d"));
