@@ -26,6 +26,10 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private static final int MAX_SIZE_SAMPLE_INTERVAL = 64;
     private static final int SIZE_SAMPLE_BYTES = 64 << 10;
     private static final int PROBE_RECORD_COUNT = 4096;
+    // Each step of a stage with runs starts a probe, and can have as few as 10,000 records. A table
+    // with 64K equally frequent keys has 8 repeats in the short probe.
+    private static final int SHORT_PROBE_RECORD_COUNT = 1024;
+    private static final int MIN_SHORT_PROBE_REPEAT_COUNT = 3;
     private static final int MIN_BYPASS_RECORD_COUNT = 1 << 17;
     private static final int MAX_BYPASS_RECORD_COUNT = 1 << 22;
 
@@ -43,6 +47,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private long inputBytes;
     private int recordsUntilSizeSample;
     private final boolean limitsAccumulators;
+    private final int shortProbeRecordCount;
     private int sampledIndex;
     private int checksUntilAccumulatorSample;
     private double meanAccumulatorBytes;
@@ -62,6 +67,10 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 fold instanceof Fold.Merge
                         && context.task().getPlanVersion()
                                 >= MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT;
+        this.shortProbeRecordCount =
+                context.task().getTask().getLayout().getRunStep() > 1
+                        ? SHORT_PROBE_RECORD_COUNT
+                        : PROBE_RECORD_COUNT;
         this.keyEncoder = new KeyEncoder<>(aggregation.key);
         this.entry = keyEncoder.getEntry();
         this.partialCodec = aggregation.getPartialCodec.get();
@@ -114,6 +123,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         }
         recordCount++;
         if (--recordsUntilSizeSample <= 0
+                || recordCount == shortProbeRecordCount
                 || recordCount == PROBE_RECORD_COUNT
                 || accumulators.size() == MAX_KEY_COUNT) {
             checkTable(partial);
@@ -137,12 +147,9 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 keyCount == MAX_KEY_COUNT
                         || inputBytes > MAX_INPUT_BYTES
                         || meanAccumulatorBytes * keyCount > MAX_ACCUMULATOR_BYTES;
-        // With under 3% of repeats in the probe, even a full table would remove few records.
+
         boolean isIneffective =
-                isFull
-                        ? 3 * keyCount > 2 * recordCount
-                        : recordCount == PROBE_RECORD_COUNT
-                                && keyCount > recordCount - recordCount / 32;
+                isFull ? 3 * keyCount > 2 * recordCount : hasFailedProbe(recordCount - keyCount);
         if (isIneffective) {
             flushTable();
             remainingBypassCount = nextBypassCount;
@@ -151,6 +158,14 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             flushTable();
             nextBypassCount = MIN_BYPASS_RECORD_COUNT;
         }
+    }
+
+    /** With under 3% of repeats in the probe, even a full table would remove few records. */
+    private boolean hasFailedProbe(int repeatCount) {
+        return recordCount == PROBE_RECORD_COUNT
+                ? repeatCount < PROBE_RECORD_COUNT / 32
+                : recordCount == shortProbeRecordCount
+                        && repeatCount < MIN_SHORT_PROBE_REPEAT_COUNT;
     }
 
     /** Samples all keys equally often, and large accumulators at longer intervals. */

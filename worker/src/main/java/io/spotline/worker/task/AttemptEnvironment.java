@@ -129,7 +129,10 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     @Override
     public void recordActivity() {
-        isActive.setOpaque(true);
+        // An unconditional store would take the cache line from a task whose flag shares it.
+        if (!isActive.getOpaque()) {
+            isActive.setOpaque(true);
+        }
     }
 
     /** Returns whether the task has consumed or emitted a record since the previous call. */
