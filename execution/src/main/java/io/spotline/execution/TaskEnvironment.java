@@ -53,7 +53,7 @@ public interface TaskEnvironment {
 
     /**
      * Returns the codec for those blocks of the partition file that it shrinks. It affects neither
-     * digests nor raw sizes. Compression saves CPU time only where partitions cross a network.
+     * digests nor raw sizes.
      */
     default Compression getCompression() {
         return Compression.NONE;

@@ -220,7 +220,7 @@ public record WorkerConfig(
         private Compression chooseCompression() {
             InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
             return address != null && address.isLoopbackAddress()
-                    ? Compression.NONE
+                    ? Compression.PACKED
                     : Compression.ADAPTIVE;
         }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
+import io.spotline.execution.partition.Compression;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
@@ -144,6 +145,9 @@ abstract class TestCluster {
     WorkerConfig.Builder configureWorker(String... coordinatorAddresses) {
         Path dataDirectory = directory.resolve("worker-" + workers.size());
         return WorkerConfig.createBuilder(List.of(coordinatorAddresses), dataDirectory, credentials)
+                // Tests size their budgets and their expected traffic by the raw bytes of
+                // partitions.
+                .setCompression(Compression.NONE)
                 .setSlotCount(1)
                 .setMemoryBudgetBytes(64 << 20)
                 .setLeaderTimeout(Duration.ofSeconds(60))

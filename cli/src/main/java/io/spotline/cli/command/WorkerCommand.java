@@ -124,8 +124,9 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Option(
             names = "--compression",
-            paramLabel = "none|lz4|zstd|adaptive",
-            description = "The codec of partition files. Default: adaptive, and none on loopback.")
+            paramLabel = "none|packed|lz4|zstd|adaptive",
+            description =
+                    "The codec of partition files. Default: adaptive, and packed on loopback.")
     private @Nullable Compression compression;
 
     @Override

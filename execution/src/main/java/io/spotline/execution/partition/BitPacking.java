@@ -60,7 +60,11 @@ final class BitPacking {
                     findVaryingBits(source, start, offset + length, rowBytes)
                             & computeOwnedBits(column, rowBytes);
             Bytes.putLong(target, 1 + rowBytes + columnOffset, mask);
-            position = packColumn(source, start, offset + length, rowBytes, mask, target, position);
+            if (mask != 0) {
+                position =
+                        packColumn(
+                                source, start, offset + length, rowBytes, mask, target, position);
+            }
         }
         return position;
     }
@@ -76,22 +80,45 @@ final class BitPacking {
                     Bytes.getLong(source, 1 + rowBytes + columnOffset)
                             & computeOwnedBits(column, rowBytes);
             long constantBits = Bytes.getLong(source, 1 + columnOffset) & ~mask;
-            int bitCount = Long.bitCount(mask);
-            long bitOffset = (long) position * Byte.SIZE;
-            int targetOffset = offset + columnOffset;
-            for (int row = 0; row < rowCount; row++) {
-                int byteOffset = (int) (bitOffset >>> 3);
-                int shift = (int) bitOffset & 7;
-                long bits =
-                        Bytes.getLong(source, byteOffset) >>> shift
-                                | (long) source[byteOffset + Long.BYTES] << 1 << (63 - shift);
-                Bytes.putLong(target, targetOffset, Long.expand(bits, mask) | constantBits);
-                targetOffset += rowBytes;
-                bitOffset += bitCount;
+            int start = offset + columnOffset;
+            int end = start + rowCount * rowBytes;
+            if (mask == 0) {
+                fillColumn(target, start, end, rowBytes, constantBits);
+            } else {
+                unpackColumn(source, position, mask, constantBits, target, start, end, rowBytes);
+                position += (int) (((long) rowCount * Long.bitCount(mask) + 7) >>> 3);
             }
-            position = (int) ((bitOffset + 7) >>> 3);
         }
         return rowCount * rowBytes;
+    }
+
+    private static void fillColumn(byte[] target, int start, int end, int rowBytes, long word) {
+        for (int index = start; index < end; index += rowBytes) {
+            Bytes.putLong(target, index, word);
+        }
+    }
+
+    private static void unpackColumn(
+            byte[] source,
+            int offset,
+            long mask,
+            long constantBits,
+            byte[] target,
+            int start,
+            int end,
+            int rowBytes) {
+        int bitCount = Long.bitCount(mask);
+        long bitOffset = (long) offset * Byte.SIZE;
+        for (int index = start; index < end; index += rowBytes) {
+            int byteOffset = (int) (bitOffset >>> 3);
+            int shift = (int) bitOffset & 7;
+            long bits = Bytes.getLong(source, byteOffset) >>> shift;
+            if (bitCount > Long.SIZE - 7) {
+                bits |= (long) source[byteOffset + Long.BYTES] << 1 << (63 - shift);
+            }
+            Bytes.putLong(target, index, Long.expand(bits, mask) | constantBits);
+            bitOffset += bitCount;
+        }
     }
 
     private static int packColumn(

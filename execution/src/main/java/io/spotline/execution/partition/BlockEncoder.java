@@ -14,6 +14,9 @@ final class BlockEncoder {
     private static final double MIN_PACKING_SAVING = 0.08;
     private static final double MIN_COMPRESSION_SAVING = 0.2;
 
+    // Without a network, a byte saves only its copies in the kernel.
+    private static final double MIN_LOCAL_PACKING_SAVING = 0.25;
+
     private final Compression compression;
     private byte[] encoded = new byte[0];
     private BlockEncoding chosenEncoding = BlockEncoding.NONE;
@@ -59,7 +62,7 @@ final class BlockEncoder {
     private int probeEncodings(byte[] buffer, int offset, int length) {
         BlockEncoding best = BlockEncoding.NONE;
         int bestLength = length;
-        if (compression == Compression.ADAPTIVE) {
+        if (compression == Compression.ADAPTIVE || compression == Compression.PACKED) {
             rowBytes = BitPacking.chooseRowBytes(buffer, offset, length);
             int packedLength = applyEncoding(BlockEncoding.BIT_PACKED, buffer, offset, length);
             if (computeCost(BlockEncoding.BIT_PACKED, packedLength, length) <= length) {
@@ -67,14 +70,17 @@ final class BlockEncoder {
                 bestLength = packedLength;
             }
         }
-        BlockEncoding general =
-                compression == Compression.LZ4 ? BlockEncoding.LZ4 : BlockEncoding.ZSTD;
-        int generalLength = applyEncoding(general, buffer, offset, length);
-        if (computeCost(general, generalLength, length) <= computeCost(best, bestLength, length)) {
-            best = general;
-            bestLength = generalLength;
-        } else {
-            applyEncoding(best, buffer, offset, length);
+        if (compression != Compression.PACKED) {
+            BlockEncoding general =
+                    compression == Compression.LZ4 ? BlockEncoding.LZ4 : BlockEncoding.ZSTD;
+            int generalLength = applyEncoding(general, buffer, offset, length);
+            if (computeCost(general, generalLength, length)
+                    <= computeCost(best, bestLength, length)) {
+                best = general;
+                bestLength = generalLength;
+            } else {
+                applyEncoding(best, buffer, offset, length);
+            }
         }
         probeInterval =
                 best == chosenEncoding ? Math.min(2 * probeInterval, MAX_PROBE_INTERVAL) : 1;
@@ -97,11 +103,15 @@ final class BlockEncoder {
     }
 
     /** Returns the stored bytes plus the encoding's time, expressed in bytes. */
-    private static double computeCost(BlockEncoding encoding, int storedLength, int rawLength) {
+    private double computeCost(BlockEncoding encoding, int storedLength, int rawLength) {
         return storedLength
                 + switch (encoding) {
                     case NONE -> 0;
-                    case BIT_PACKED -> MIN_PACKING_SAVING * rawLength;
+                    case BIT_PACKED ->
+                            (compression == Compression.PACKED
+                                            ? MIN_LOCAL_PACKING_SAVING
+                                            : MIN_PACKING_SAVING)
+                                    * rawLength;
                     case LZ4, ZSTD -> MIN_COMPRESSION_SAVING * rawLength;
                 };
     }

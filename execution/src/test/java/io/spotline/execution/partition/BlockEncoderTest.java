@@ -13,7 +13,7 @@ class BlockEncoderTest {
     private static final int MARGIN_BYTES = 11;
 
     private final Random random = new Random(1);
-    private final BlockEncoder encoder = new BlockEncoder(Compression.ADAPTIVE);
+    private BlockEncoder encoder = new BlockEncoder(Compression.ADAPTIVE);
 
     @Property(tries = 2000)
     void restoresPackedRowsOfAnyLengthAndMask(
@@ -33,6 +33,16 @@ class BlockEncoderTest {
     void packsRowsWithConstantBits() {
         assertThat(encodeBlock(generateRows(random, 17, 600, 5))).isLessThan(17 * 600 * 6 / 10);
         assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
+    }
+
+    @Test
+    void packedCompressionUsesOnlyBitPackingThatSavesAQuarter() {
+        encoder = new BlockEncoder(Compression.PACKED);
+        encodeBlock(generateRows(random, 17, 600, 3));
+        assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
+
+        encodeBlock(generateRows(random, 17, 600, 9));
+        assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.NONE);
     }
 
     @Test
