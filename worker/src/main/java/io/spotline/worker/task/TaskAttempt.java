@@ -536,8 +536,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                 TaskFailed.newBuilder()
                                         .setAttemptId(spec.getAttemptId())
                                         .setKind(failure.getKind())
-                                        .setOutOfMemory(
-                                                failure.getCause() instanceof OutOfMemoryError)
+                                        .setOutOfMemory(TaskFailures.isOutOfMemory(failure))
                                         .setFailure(
                                                 TaskFailures.truncateFailure(failure.getFailure())
                                                         .setStageName(stage.getName()))
