@@ -15,7 +15,7 @@ final class BlockEncoder {
     private static final double MIN_COMPRESSION_SAVING = 0.2;
 
     // Without a network, a byte saves only its copies in the kernel.
-    private static final double MIN_LOCAL_PACKING_SAVING = 0.25;
+    private static final double MIN_LOCAL_PACKING_SAVING = 0.5;
 
     private final Compression compression;
     private byte[] encoded = new byte[0];

@@ -36,12 +36,12 @@ class BlockEncoderTest {
     }
 
     @Test
-    void packedCompressionUsesOnlyBitPackingThatSavesAQuarter() {
+    void packedCompressionUsesOnlyBitPackingThatSavesHalf() {
         encoder = new BlockEncoder(Compression.PACKED);
         encodeBlock(generateRows(random, 17, 600, 3));
         assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
 
-        encodeBlock(generateRows(random, 17, 600, 9));
+        encodeBlock(generateRows(random, 17, 600, 7));
         assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.NONE);
     }
 
