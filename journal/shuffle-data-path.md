@@ -118,3 +118,51 @@ On the nightly pipeline (590 CPU-seconds on the loaded machine), writing and del
 
 Untried: operator classes cloned per stage, so that escape analysis removes the rows; and publishing a part file in a local directory by a
 link, where `sort` now spends about 7 CPU-seconds to verify, copy and delete it.
+
+## Packed blocks, and what did not help
+
+The aims were the same, against 0.2.0, and **both were missed again**. All figures are measured in 32-vCPU VMs that ran nothing else, with seed 7.
+Identical runs differed by up to 25% as the host's load changed, and most variants ran once, so differences under 10% are only indications.
+
+Seconds on 8 × 3, for the first three `skewed-join` runs of a new cluster and then three of `aggregation`. *All* has packed blocks, the one-pass
+TSV splitter, the bucket splitter and word copies, and each later row changes one thing.
+
+| variant | `skewed-join` | `aggregation` | system CPU-seconds, last runs |
+| --- | --- | --- | --- |
+| 0.2.0 | 5.12, 2.80, 2.44 | 2.09, 2.00, 1.85 | 9, 7 |
+| Commit 1dfecfa, before runs | 5.17, 2.53, 2.40 | 2.14, 2.03, 2.02 | 7, 7 |
+| All | 5.01, 2.81, 2.33 | 1.95, 1.79, 1.75 | 4, 3 |
+| No packing | 5.17, 2.80, 2.50 | 2.06, 1.87, 1.91 | 7, 6 |
+| No bucket splitter | 4.63, 2.65, 2.19 | 1.84, 1.72, 1.68 | 4, 3 |
+| No word copies | 4.53, 2.53, 2.18 | 1.74, 1.68, 1.65 | 4, 3 |
+| A young generation of 48 MB | 4.82, 2.69, 2.49 | 1.98, 1.86, 1.74 | 4, 3 |
+
+- **Bit packing on loopback: kept, 7%.** A new file's pages cost 0.5 to 2 ns per byte in this VM, and packing 0.5 to 0.8 ns per raw byte. The first
+  threshold, a saving of 25%, was wrong: `sort` packed its 100-byte rows to 73% and took 3.56, 3.47 and 3.28 s against 3.12, 2.73 and 2.66 s for 0.2.0, with 15
+  more user CPU-seconds and equal system time. The nightly pipeline was neutral (23.2 s against 23.0 s). The threshold is now 50%, which was not timed.
+- **Tabs and the line feed in one pass: kept.** On a loaded machine, line splitting took 4.6 instead of 6.5 of 62 CPU-seconds for both jobs.
+- **Bucket splitter: dropped, and never committed.** It scattered a 2.5 MB bucket into ranges of 96 KB and sorted each in the L2 cache. That removed the
+  prefetch loop's 1.5 CPU-seconds per job, but its two copies cost 3.4.
+- **Overlapping word copies for rows of up to 32 bytes: dropped** for the second time.
+- **JVM flags: none kept.** Last runs of both jobs, against 2.57 and 1.90 s, and 2.20 and 2.12 s, without flags: `PREFETCHW` at a distance of 512 bytes 2.90 and 1.79;
+  `-AOTReplayTraining` 2.42 and 1.64; `-UseTypeProfile` 2.47 and 1.54; six compiler threads 2.02 and 1.61, which deserves a quiet repetition. On the nightly
+  pipeline, against 21.0 s: `PREFETCHW` 21.8 s; no replay with C1 thresholds several times higher 24.5 s.
+- **A hash join: not built.** Indexing, sorting and grouping take about 5 of `skewed-join`'s 53 CPU-seconds, and probes would replace part of that (an
+  estimate of 5% at most). Its output order would also change the positions by which tasks are divided.
+
+The nightly pipeline on 24 × 1 took 21.0 s against 23.2 and 22.5 s for 0.2.0, and on a busy host 28.3 s against 28.4 and 27.1 s. In a profile, `SerialEmitter` took 1.3% of
+the task time, activity flags 0.8%, and record copies and input digests nothing measurable.
+
+**A combiner's steps cost `skewed-join` about 6%** (estimated from its stages): each of about 28 steps per task flushes all 1,000 keys, so the join writes 7.9
+million rows instead of 0.3 million, and the next stage takes 1.7 slot-seconds instead of 0.15. On a busy host the job took 2.82, 2.44 and 2.60 s against
+2.21, 2.24 and 2.20 s for 0.2.0. The size of the input cannot tell this job from one that needs steps, so the rule stays. For keys that never
+repeat, a stage with steps now gives up after 1,024 records instead of 4,096; that change was not timed.
+
+The profile is flat: no method has 6%, and a row passes about 15 calls that the JIT cannot inline, at 2 to 5 ns each. Each job also costs every worker
+about 1 s of C2 time, because new job classes invalidate the shared operators. Reaching DuckDB probably takes one generated loop per stage.
+
+## More files than the descriptor cache
+
+Every task of a shuffle reads a worker's files in the same order, so the LRU cache of 1,024 descriptors missed every time beyond that count, and each miss
+mapped and unmapped the file to read its index. The cache now holds up to 16,384 files and evicts at random, and a miss reads only the trailer.
+`OpenFileCacheTest` scans 110 files through 100 entries and requires two thirds of the reads to hit. The join that showed the cliff was not timed again.
