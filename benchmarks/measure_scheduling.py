@@ -181,12 +181,13 @@ class Experiment:
     def inject_losses(
         self, cluster: SpotlineCluster, ideal_seconds: float
     ) -> Iterator[None]:
-        """Revoke a random half of the workers three times without notice, and replace them."""
+        """Revoke a random part of the workers three times without notice, and replace them."""
         generator = random.Random(self.options.seed)
         lines = ["time_s,event,target,value\n"]
         for fraction in LOSS_TIME_FRACTIONS:
             slots = generator.sample(
-                range(self.fleet.worker_count), self.fleet.worker_count // 2
+                range(self.fleet.worker_count),
+                self.fleet.worker_count // (1 if self.options.whole_fleet else 2),
             )
             for event, delay in ("revoke", 0), ("restore", OUTAGE_TIME_FRACTION):
                 time_seconds = (fraction + delay) * ideal_seconds
@@ -300,6 +301,7 @@ def main() -> int:
         action="store_true",
         help="repeats each run under three half-fleet losses",
     )
+    add("--whole-fleet", action="store_true", help="makes each loss take all workers")
     add(
         "--cpu-seconds",
         type=parse_positive_count,

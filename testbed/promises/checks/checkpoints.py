@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 
 from promises.checks.timeline import (
     CHECKPOINT_PREFIX,
+    STORE_COPY_MARKER,
     Job,
     LoggedRecord,
     Timeline,
@@ -79,8 +80,10 @@ def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
 def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
     """Only objects of a saved checkpoint are read, and they exist until its release."""
     for request in timeline.requests:
-        if request.operation != "GET_OBJECT" or not request.path.startswith(
-            CHECKPOINT_PREFIX
+        if (
+            request.operation != "GET_OBJECT"
+            or not request.path.startswith(CHECKPOINT_PREFIX)
+            or STORE_COPY_MARKER in request.path
         ):
             continue
         job_id, stage_name, _ = request.path.removeprefix(CHECKPOINT_PREFIX).split("/")

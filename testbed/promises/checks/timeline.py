@@ -22,6 +22,8 @@ from promises.history import (
 
 DECISION_PREFIX = "cluster/state/decisions/"
 CHECKPOINT_PREFIX = "cluster/state/checkpoints/"
+# Marks a copy of one file, which shares a checkpoint's directory but is no part of it.
+STORE_COPY_MARKER = "/copy-"
 DELETE_OPERATIONS = ("DELETE_OBJECT", "DELETE_OBJECTS")
 WRITE_OPERATIONS = ("PUT_OBJECT", "COMPLETE_UPLOAD")
 
@@ -220,7 +222,7 @@ class Timeline:
         suffix = "" if stage is None else f"{stage}/"
         prefixes = tuple(f"{CHECKPOINT_PREFIX}{job_id}/{suffix}" for job_id in job.ids)
         return any(
-            path.startswith(prefixes)
+            path.startswith(prefixes) and STORE_COPY_MARKER not in path
             for fault in self.select_faults("checkpoint_corruption")
             for path in fault.targets
         )

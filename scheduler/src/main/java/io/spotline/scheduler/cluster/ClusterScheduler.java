@@ -44,6 +44,7 @@ import io.spotline.scheduler.policy.CopyPolicy;
 import io.spotline.scheduler.policy.LayoutPolicy;
 import io.spotline.scheduler.policy.PiecePolicy;
 import io.spotline.scheduler.policy.ProtectionPlanner;
+import io.spotline.scheduler.policy.StoreCopyPolicy;
 import io.spotline.scheduler.progress.DiskReclaimer;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.InventoryQueue;
@@ -66,6 +67,7 @@ import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.Replicator;
+import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -105,6 +107,8 @@ public final class ClusterScheduler implements Scheduler {
     private final ShardAdoption shardAdoption;
     private final LayoutPolicy layouts;
     private final CheckpointTransfers checkpoints;
+    private final StoreCopier storeCopier;
+    private final StoreCopyPolicy storeCopyPolicy;
     private final JobProgress progress;
     private final InventoryQueue inventories;
     private final DiskReclaimer reclaimer;
@@ -160,6 +164,7 @@ public final class ClusterScheduler implements Scheduler {
         checkpoints =
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
+        storeCopier = new StoreCopier(fleet, lineage, outbox);
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
         shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, outbox);
@@ -169,7 +174,14 @@ public final class ClusterScheduler implements Scheduler {
         progress = new JobProgress(lineage, ledger, outbox);
         PartitionCatalog catalog =
                 new PartitionCatalog(
-                        lineage, attempts, locations, replicator, shards, progress, outbox);
+                        lineage,
+                        attempts,
+                        locations,
+                        replicator,
+                        storeCopier,
+                        shards,
+                        progress,
+                        outbox);
         divisions = new Divisions(lineage, attempts, catalog, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
@@ -177,6 +189,7 @@ public final class ClusterScheduler implements Scheduler {
                 new ProtectionPlanner(
                         fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
 
+        storeCopyPolicy = new StoreCopyPolicy(fleet, planner, bandwidth, outbox);
         health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
         FailureHandler failures = new FailureHandler(fleet, progress, health, outbox);
         verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
@@ -207,6 +220,7 @@ public final class ClusterScheduler implements Scheduler {
                         shards,
                         shardRepairer,
                         checkpoints,
+                        storeCopier,
                         failures,
                         verifier,
                         planner,
@@ -534,6 +548,7 @@ public final class ClusterScheduler implements Scheduler {
         hangBreaker.cancelHangingAttempt(runningJobs);
 
         checkpoints.startTransfers(activeJobs);
+        storeCopier.startTransfers(storeCopyPolicy::chooseUpload);
         replicator.startCopies();
         locations.releaseUnreadStages();
     }

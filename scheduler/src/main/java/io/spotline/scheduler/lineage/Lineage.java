@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A partition is required until its first result, and while something demands it.
- *   <li>A required partition without a holder is restored if it is in a saved checkpoint, and is
- *       otherwise computed.
+ *   <li>A required partition without a holder is restored if it is in a saved checkpoint or has a
+ *       store copy, and is otherwise computed.
  *   <li>A task that must be computed demands its inputs until an attempt has fetched them.
  * </ol>
  *
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lineage {
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
     private final SequencedSet<Task> changedDivisions = new LinkedHashSet<>();
+    private final SequencedSet<Partition> lostFilesWithStoreCopy = new LinkedHashSet<>();
 
     /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
     public void markChanged(Partition partition) {
@@ -62,9 +63,12 @@ public final class Lineage {
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
         boolean mustCompute = isAbsent && !partition.isRestorable();
         boolean isRunnable = mustCompute && task.attempts.isEmpty() && task.division == null;
-        stage.lineage.restorableIndexes.set(partition.index, mustRestore);
+        stage.lineage.restorableIndexes.set(
+                partition.index, mustRestore && partition.isCheckpointed());
         stage.lineage.runnableRanks.set(task.rank, isRunnable);
-        if (mustRestore) {
+        if (mustRestore && !partition.isCheckpointed()) {
+            requestStoreCopy(partition);
+        } else if (mustRestore) {
             stage.job.restorableStages.add(stage);
         } else if (isRunnable) {
             stage.job.runnableStages.add(stage);
@@ -74,6 +78,16 @@ public final class Lineage {
         } else {
             changedDivisions.add(task);
         }
+    }
+
+    /** Call for a lost partition or piece that has a store copy. */
+    public void requestStoreCopy(Partition file) {
+        lostFilesWithStoreCopy.add(file);
+    }
+
+    /** Returns the requests of {@link #requestStoreCopy}. The caller removes those it serves. */
+    public SequencedSet<Partition> getLostFilesWithStoreCopy() {
+        return lostFilesWithStoreCopy;
     }
 
     /** The caller of {@link #takeChangedDivision} decides this for a divided task. */

@@ -31,8 +31,8 @@ import io.spotline.scheduler.stripe.ShardCatalog;
 import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.Replicator;
+import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what workers report about their tasks and transfers. */
@@ -47,6 +47,7 @@ public final class WorkerEvents {
     private final ShardCatalog shards;
     private final ShardRepairer shardRepairer;
     private final CheckpointTransfers checkpoints;
+    private final StoreCopier storeCopier;
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
     private final ProtectionPlanner planner;
@@ -62,6 +63,7 @@ public final class WorkerEvents {
             ShardCatalog shards,
             ShardRepairer shardRepairer,
             CheckpointTransfers checkpoints,
+            StoreCopier storeCopier,
             FailureHandler failures,
             DeterminismVerifier verifier,
             ProtectionPlanner planner,
@@ -74,6 +76,7 @@ public final class WorkerEvents {
         this.shards = shards;
         this.shardRepairer = shardRepairer;
         this.checkpoints = checkpoints;
+        this.storeCopier = storeCopier;
         this.failures = failures;
         this.verifier = verifier;
         this.planner = planner;
@@ -293,12 +296,8 @@ public final class WorkerEvents {
             case TRANSFER_KIND_COPY ->
                     replicator.finishCopy(worker, result.getTransferId(), isSuccess);
             case TRANSFER_KIND_DECODE -> shardRepairer.finishDecoding(result);
-            case TRANSFER_KIND_RESTORE ->
-                    Optional.ofNullable(partition)
-                            .ifPresent(restored -> checkpoints.finishRestore(restored, result));
-            case TRANSFER_KIND_UPLOAD ->
-                    Optional.ofNullable(partition)
-                            .ifPresent(uploaded -> checkpoints.finishUpload(uploaded, result));
+            case TRANSFER_KIND_RESTORE, TRANSFER_KIND_UPLOAD ->
+                    finishStoreTransfer(partition, result);
             case UNRECOGNIZED -> {}
         }
         if (!isSuccess || result.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
@@ -314,6 +313,16 @@ public final class WorkerEvents {
             outbox.getMessage(worker).addDeletedPartitions(info.getKey());
         } else if (partition != null) {
             acceptFile(partition, info, worker);
+        }
+    }
+
+    private void finishStoreTransfer(@Nullable Partition partition, TransferFinished result) {
+        if (result.getStoreCopy()) {
+            storeCopier.finishTransfer(result);
+        } else if (partition != null && result.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+            checkpoints.finishUpload(partition, result);
+        } else if (partition != null) {
+            checkpoints.finishRestore(partition, result);
         }
     }
 

@@ -29,9 +29,9 @@ record CostModel(
         double remainingSeconds,
         long nowMicros) {
     /** Signing and checksums, beside the sender's half of the cost of a copy. */
-    private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 2e-9;
+    static final double UPLOAD_CPU_SECONDS_PER_BYTE = 2e-9;
 
-    private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
+    static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
     /**
      * On a fast network, further parity costs much more than its transfer's CPU time: it is

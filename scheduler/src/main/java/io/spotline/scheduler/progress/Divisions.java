@@ -281,11 +281,7 @@ public final class Divisions {
             return;
         }
         task.stage.results.withdrawRuns(task);
-        // Runs are of no use once a duplicate has given the task a digest, even if its file is
-        // lost.
-        List.copyOf(division.getPieces()).stream()
-                .filter(piece -> !piece.isAvailable() || (piece.isRun() && !task.publishesRuns()))
-                .forEach(piece -> discardPiece(piece, true));
+        List.copyOf(division.getPieces()).forEach(this::reviewPiece);
         task.attempts.stream()
                 .filter(attempt -> !attempt.hasFetchedInputs)
                 .filter(attempt -> !attempt.extracts.stream().allMatch(Piece::isCurrent))
@@ -308,6 +304,17 @@ public final class Divisions {
                 coverage.gaps().stream().anyMatch(gap -> task.needsInputs(gap.extracts()))
                         || task.attempts.stream()
                                 .anyMatch(attempt -> attempt.needsInputs() || attempt.isHanging));
+    }
+
+    private void reviewPiece(Piece piece) {
+        // Runs are of no use once a duplicate has given the task a digest, even if its file is
+        // lost.
+        if ((piece.isRun() && !piece.task.publishesRuns())
+                || !(piece.isAvailable() || piece.hasStoreCopy())) {
+            discardPiece(piece, true);
+        } else if (!piece.isAvailable()) {
+            lineage.requestStoreCopy(piece);
+        }
     }
 
     /** Makes the runs in the completion {@code record} of {@code stage} its partitions. */

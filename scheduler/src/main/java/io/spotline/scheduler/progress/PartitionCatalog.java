@@ -15,6 +15,7 @@ import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.stripe.ShardCatalog;
 import io.spotline.scheduler.transfer.Replicator;
+import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.List;
 
 /** Records which workers hold which partitions, and checks every reported digest. */
@@ -23,6 +24,7 @@ public final class PartitionCatalog {
     private final Attempts attempts;
     private final LocationPublisher locations;
     private final Replicator replicator;
+    private final StoreCopier storeCopier;
     private final ShardCatalog shards;
     private final JobProgress progress;
     private final Outbox outbox;
@@ -32,6 +34,7 @@ public final class PartitionCatalog {
             Attempts attempts,
             LocationPublisher locations,
             Replicator replicator,
+            StoreCopier storeCopier,
             ShardCatalog shards,
             JobProgress progress,
             Outbox outbox) {
@@ -39,6 +42,7 @@ public final class PartitionCatalog {
         this.attempts = attempts;
         this.locations = locations;
         this.replicator = replicator;
+        this.storeCopier = storeCopier;
         this.shards = shards;
         this.progress = progress;
         this.outbox = outbox;
@@ -112,6 +116,7 @@ public final class PartitionCatalog {
                 partition.stage.job.obsoleteStages.add(partition.stage);
             }
             announceHolders(partition, !wasAvailable);
+            storeCopier.offerFile(partition);
         }
     }
 
@@ -136,9 +141,10 @@ public final class PartitionCatalog {
         file.holders.forEach(holder -> deleteCopy(file, holder));
     }
 
-    /** Gives the holders and the shards of {@code run} to {@code partition}, which replaces it. */
+    /** Gives the copies and the shards of {@code run} to {@code partition}, which replaces it. */
     void replaceRun(Piece run, Partition partition) {
         List<WorkerState> holders = run.holders;
+        partition.storeCopyId = run.storeCopyId;
         holders.forEach(holder -> addHolder(partition, holder));
         shards.moveCodeword(run, partition);
         holders.forEach(holder -> removeHolder(run, holder));

@@ -45,7 +45,8 @@ public final class Division {
      * What a task still needs.
      *
      * @param runs the runs of all positions, or none
-     * @param piecesByHead for each head whose later positions all have pieces, those pieces
+     * @param piecesByHead for each head whose later positions all have pieces on workers, those
+     *     pieces
      * @param unusedAttempts attempts whose pieces no head would read
      */
     public record Coverage(
@@ -139,7 +140,9 @@ public final class Division {
         Map<Attempt, List<Piece>> piecesByHead = new HashMap<>();
         for (Attempt head : heads) {
             List<Piece> pieces = walk.followPositions(head.range.getEnd());
-            if (pieces != null && !pieces.isEmpty()) {
+            if (pieces != null
+                    && !pieces.isEmpty()
+                    && pieces.stream().allMatch(Piece::isAvailable)) {
                 piecesByHead.put(head, pieces);
             }
         }

@@ -34,6 +34,9 @@ public sealed class Partition permits Piece {
     /** The sink's part file or the checkpoint object; 0 if there is none or it is corrupt. */
     public long objectId;
 
+    /** The object that copies this file alone, outside any checkpoint; 0 if there is none. */
+    public long storeCopyId;
+
     public boolean isUploading;
     public boolean isRestoring;
 
@@ -128,6 +131,15 @@ public sealed class Partition permits Piece {
     }
 
     public boolean isRestorable() {
+        return isCheckpointed() || hasStoreCopy();
+    }
+
+    /** The release of a stage's checkpoint also deletes its store copies. */
+    public boolean hasStoreCopy() {
+        return storeCopyId != 0 && stage.checkpoint.state != CheckpointState.RELEASED;
+    }
+
+    public boolean isCheckpointed() {
         return stage.checkpoint.state == CheckpointState.SAVED && objectId != 0;
     }
 

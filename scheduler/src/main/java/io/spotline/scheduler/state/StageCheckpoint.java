@@ -8,4 +8,7 @@ public final class StageCheckpoint {
     public boolean wasSaved;
 
     public long uploadedBytes;
+
+    /** Whether this leader has started the upload of a {@link Partition#storeCopyId store copy}. */
+    public boolean hasStoreCopies;
 }

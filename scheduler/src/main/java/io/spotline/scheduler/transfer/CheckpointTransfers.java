@@ -3,6 +3,7 @@ package io.spotline.scheduler.transfer;
 import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
@@ -51,7 +52,7 @@ public final class CheckpointTransfers {
     private static final int MAX_RESTORE_COUNT = 128;
     private static final long RETRY_DELAY_MICROS = 200_000;
     private static final int FAILING_WRITER_THRESHOLD = 2;
-    private static final Comparator<WorkerState> WRITER_ORDER =
+    static final Comparator<WorkerState> WRITER_ORDER =
             Comparator.<WorkerState, Boolean>comparing(holder -> !holder.reachesStore)
                     .thenComparingInt(holder -> holder.failedUploadCount)
                     .thenComparing(holder -> holder.isDraining || !holder.isHealthy());
@@ -127,7 +128,8 @@ public final class CheckpointTransfers {
     public void releaseCheckpoint(StageRun stage) {
         boolean hasObjects =
                 stage.checkpoint.state != CheckpointState.NONE
-                        || stage.checkpoint.uploadedBytes > 0;
+                        || stage.checkpoint.uploadedBytes > 0
+                        || stage.checkpoint.hasStoreCopies;
         if (hasObjects && stage.checkpoint.state != CheckpointState.RELEASED) {
             applyRelease(stage);
             outbox.proposeRecord(
@@ -259,16 +261,12 @@ public final class CheckpointTransfers {
         removeTransfer(result.getTransferId());
         JobRun job = partition.stage.job;
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
-            partition.stage.counters.recordRestore();
-            job.counters
-                    .setRestoredPartitionCount(job.counters.getRestoredPartitionCount() + 1)
-                    .setRestoredBytes(
-                            job.counters.getRestoredBytes() + (double) partition.storedBytes);
+            countRestore(partition);
         } else if (restore != null
                 && result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_FAILED) {
             fleet.startBackoff(restore.worker(), outbox.getNowMicros());
         } else if (restore != null
-                && partition.isRestorable()
+                && partition.isCheckpointed()
                 && partition.objectId == restore.objectId()) {
             partition.discardObject();
             unsavedPartitions.add(partition);
@@ -280,6 +278,13 @@ public final class CheckpointTransfers {
                             + partition.task
                             + " is corrupt or absent; repairing it from lineage");
         }
+    }
+
+    static void countRestore(Partition file) {
+        JobReport.Builder counters = file.stage.job.counters;
+        file.stage.counters.recordRestore();
+        counters.setRestoredPartitionCount(counters.getRestoredPartitionCount() + 1)
+                .setRestoredBytes(counters.getRestoredBytes() + (double) file.storedBytes);
     }
 
     public void removeWorker(WorkerState worker) {

@@ -20,6 +20,7 @@ import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.Replicator;
+import io.spotline.scheduler.transfer.StoreCopier;
 
 /** A catalog and a reclaimer with one worker and one resolved stage without consumers. */
 final class CatalogFixture {
@@ -57,6 +58,7 @@ final class CatalogFixture {
                         attempts,
                         locations,
                         replicator,
+                        new StoreCopier(fleet, lineage, outbox),
                         shards,
                         new JobProgress(lineage, ledger, outbox),
                         outbox);

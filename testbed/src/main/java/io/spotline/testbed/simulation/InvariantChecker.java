@@ -185,7 +185,8 @@ final class InvariantChecker {
         SimulatedPartition partition = cluster.getPartition(transfer.getKey());
         if (partition instanceof SimulatedPiece piece && piece.pieceId != 0) {
             require(
-                    transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
+                    (transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
+                                    || transfer.getStoreCopy())
                             && transfer.getDigest() == piece.content.digest()
                             && transfer.getPieceRange().equals(piece.range),
                     "a transfer of %s is not a copy with its digest and range",
@@ -193,7 +194,7 @@ final class InvariantChecker {
             return;
         }
         SimulatedStage stage = partition.stage;
-        if (transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE) {
+        if (transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE && !transfer.getStoreCopy()) {
             require(
                     stage.hasSavedCheckpoint()
                             && stage.checkpointObjectIds[partition.rowIndex]

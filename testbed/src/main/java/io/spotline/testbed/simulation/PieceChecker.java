@@ -10,6 +10,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.SchedulerEvent;
@@ -94,7 +95,9 @@ final class PieceChecker {
             }
             case TRANSFER_FINISHED -> {
                 if (event.getTransferFinished().getOutcome()
-                        == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+                                == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED
+                        && event.getTransferFinished().getKind()
+                                != TransferKind.TRANSFER_KIND_UPLOAD) {
                     addCopy(event.getTransferFinished().getPartition(), workerId);
                 }
             }

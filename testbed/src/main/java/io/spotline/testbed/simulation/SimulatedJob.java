@@ -75,6 +75,7 @@ final class SimulatedJob {
                 SimulatedStage stage = stages.get(record.getCheckpointReleased().getStageIndex());
                 stage.isCheckpointReleased = true;
                 stage.objects.clear();
+                stage.storeCopies.clear();
             }
             case COMMIT_DECIDED -> isCommitDecided = true;
             case JOB_ENDED -> finalReport = record.getJobEnded();

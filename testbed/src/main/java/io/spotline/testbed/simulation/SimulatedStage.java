@@ -41,6 +41,9 @@ final class SimulatedStage {
     /** Checkpoint objects, or the part files of a sink, by object id. */
     final Map<Long, PartitionContent> objects = new LinkedHashMap<>();
 
+    /** The copies of single files in the store, by object id. */
+    final Map<Long, PartitionContent> storeCopies = new LinkedHashMap<>();
+
     /** The partitions and runs in the committed {@code stage_completed} record, in its order. */
     SimulatedPartition[] files;
 

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one worker's copies, checkpoint uploads and restores. */
+/** Runs one worker's copies, uploads and restores. */
 final class TransferRunner {
     private static final double COPY_CPU_SECONDS_PER_FILE = 5e-4;
 
@@ -171,6 +171,15 @@ final class TransferRunner {
         }
         SimulatedStage stage = transfer.partition.stage;
         long objectId = transfer.order.getTransferId();
+        if (transfer.order.getStoreCopy()) {
+            startStoreRequest(
+                    transfer,
+                    () -> {
+                        stage.storeCopies.put(objectId, replica.content);
+                        reportSuccess(transfer, replica.content.createInfo(objectId));
+                    });
+            return;
+        }
         cluster.meter.recordUploadStart(stage);
         startStoreRequest(
                 transfer,
@@ -187,7 +196,9 @@ final class TransferRunner {
         startStoreRequest(
                 transfer,
                 () -> {
-                    PartitionContent content = stage.objects.get(objectId);
+                    PartitionContent content =
+                            (transfer.order.getStoreCopy() ? stage.storeCopies : stage.objects)
+                                    .get(objectId);
                     if (content == null
                             || stage.corruptObjectIds.contains(objectId)
                             || content.digest() != transfer.order.getDigest()) {
@@ -221,7 +232,8 @@ final class TransferRunner {
         }
         double byteCount = transfer.storeRequest.cancelRequest();
         transfer.storeRequest = null;
-        if (transfer.order.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
+        if (transfer.order.getKind() == TransferKind.TRANSFER_KIND_UPLOAD
+                && !transfer.order.getStoreCopy()) {
             cluster.meter.recordUploadEnd(transfer.partition.stage, byteCount);
         }
     }
@@ -255,6 +267,7 @@ final class TransferRunner {
                                     TransferFinished.newBuilder()
                                             .setTransferId(transfer.order.getTransferId())
                                             .setKind(transfer.order.getKind())
+                                            .setStoreCopy(transfer.order.getStoreCopy())
                                             .setOutcome(outcome)
                                             .setPartition(info)));
         }

@@ -349,7 +349,9 @@ final class RandomSchedule {
         }
     }
 
+    /** Also deletes every second store copy of {@code stage}. */
     private void corruptCheckpointObject(SimulatedStage stage) {
+        stage.storeCopies.keySet().removeIf(objectId -> objectId % 2 == 0);
         if (!stage.profile.isSink() && !stage.objects.isEmpty()) {
             stage.corruptObjectIds.add(chooseElement(random, List.copyOf(stage.objects.keySet())));
         }

@@ -204,14 +204,14 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                 .downloadPartition(transfer.getSource(), id, transfer.getDigest(), file);
     }
 
-    /** Returns the compute time, which a checkpoint object does not record: 0. */
+    /** Returns the compute time, which the object does not record, from the transfer. */
     private long restoreFromStore(Path file) throws IOException {
         return services.store()
                 .callOnce(
                         store -> {
                             requireMountedStore(store);
                             store.downloadFile(getCheckpointUri(transfer.getObjectId()), file);
-                            return 0L;
+                            return transfer.getComputeMicros();
                         });
     }
 
@@ -228,7 +228,11 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private String getCheckpointUri(long objectId) {
         return StorageUris.joinUri(
                 job.getDefinition().getCheckpointUri(),
-                id.stageIndex() + "/" + id.partitionIndex() + "-" + Identifiers.formatId(objectId));
+                id.stageIndex()
+                        + (transfer.getStoreCopy() ? "/copy-" : "/")
+                        + id.partitionIndex()
+                        + "-"
+                        + Identifiers.formatId(objectId));
     }
 
     private static Result createSuccess(PartitionInfo info, @Nullable Path newFile) {
@@ -260,6 +264,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                         TransferFinished.newBuilder()
                                                 .setTransferId(transfer.getTransferId())
                                                 .setKind(transfer.getKind())
+                                                .setStoreCopy(transfer.getStoreCopy())
                                                 .setOutcome(result.outcome())
                                                 .setPartition(result.info())));
     }
@@ -267,7 +272,9 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     /** Returns false if a download does not leave the partition in the inventory. */
     private boolean updateInventory(Result result) {
         if (transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
-            partitions.recordObjectId(result.info());
+            if (!transfer.getStoreCopy()) {
+                partitions.recordObjectId(result.info());
+            }
             return true;
         }
         try {
