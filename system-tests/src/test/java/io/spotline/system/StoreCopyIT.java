@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** Every worker is lost with its disk, while the job's only stage has pieces in the store. */
 class StoreCopyIT extends WorkerFaultFixture {
-    private static final int NUMBER_COUNT = 400;
+    private static final int NUMBER_COUNT = 200;
 
     private String jobId;
     private List<String> earlyNumbers;

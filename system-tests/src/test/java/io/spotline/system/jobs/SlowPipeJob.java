@@ -3,6 +3,7 @@ package io.spotline.system.jobs;
 import io.spotline.api.Command;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import java.util.stream.LongStream;
 
 /**
  * Pipes each number below {@code count} through a command of its own. The command sleeps unless the
@@ -17,7 +18,11 @@ public final class SlowPipeJob implements Job {
         Command command =
                 Command.create("sh", "-c", SCRIPT, pipeline.getArgument("control"))
                         .withBatchBytes(1);
-        pipeline.range(Long.parseLong(pipeline.getArgument("count")))
+        long count = Long.parseLong(pipeline.getArgument("count"));
+        // One record makes one task, which the pipe's batches divide.
+        pipeline.range(1)
+                .flatMap(
+                        Long.class, (_, output) -> LongStream.range(0, count).forEach(output::emit))
                 .pipe(command, String::valueOf)
                 .writeText("numbers", line -> line);
     }
