@@ -244,9 +244,10 @@ public final class WorkerEvents {
         }
         if (attempt != null) {
             attempts.removeAttempt(attempt);
-            divisions.consumePieces(attempt);
+            long reusedMicros = divisions.consumePieces(attempt);
             if (partition.hasResult) {
-                stage.job.addRecomputedMicros(result.getPartition().getComputeMicros());
+                stage.job.addRecomputedMicros(
+                        result.getPartition().getComputeMicros() - reusedMicros);
             }
         }
         // The result of an attempt that has just been cancelled is accepted too.

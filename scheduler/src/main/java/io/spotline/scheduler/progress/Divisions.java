@@ -43,6 +43,7 @@ public final class Divisions {
     /** The divided tasks that a worker has begun to write extracts for. */
     private final Map<WorkerState, Set<Task>> tasksByExtractor = new LinkedHashMap<>();
 
+    private final PieceRetention retention = new PieceRetention();
     private final Lineage lineage;
     private final Attempts attempts;
     private final PartitionCatalog catalog;
@@ -205,9 +206,22 @@ public final class Divisions {
         return piece;
     }
 
-    /** Call when {@code head} has succeeded. Its result includes the time of its pieces. */
-    public void consumePieces(Attempt head) {
-        head.sentPieces.forEach(piece -> discardPiece(piece, false));
+    /**
+     * Call when {@code head} has succeeded. Its result includes the time of its pieces.
+     *
+     * @return the time of those pieces that an earlier result has included too
+     */
+    public long consumePieces(Attempt head) {
+        long reusedMicros = 0;
+        for (Piece piece : head.sentPieces) {
+            if (piece.isConsumed) {
+                reusedMicros += piece.computeMicros;
+            } else if (piece.isCurrent()) {
+                piece.isConsumed = true;
+                piece.stage.job.addPieceMicros(-piece.computeMicros);
+            }
+        }
+        return reusedMicros;
     }
 
     /**
@@ -260,6 +274,7 @@ public final class Divisions {
 
     /** Brings gaps, demands and heads up to date. Also propagates the lineage's changes. */
     public void updateDivisions() {
+        retention.listExpiredTasks(outbox.getNowMicros()).forEach(this::endDivision);
         lineage.propagateChanges();
         for (Task task; (task = lineage.takeChangedDivision()) != null; ) {
             updateDivision(task);
@@ -277,9 +292,18 @@ public final class Divisions {
                     .filter(Attempt::isPartial)
                     .toList()
                     .forEach(attempts::cancelAttempt);
-            endDivision(task);
+            if (retention.retainPieces(division, outbox.getNowMicros())) {
+                List.copyOf(division.getPieces()).stream()
+                        .filter(piece -> !piece.isConsumed)
+                        .forEach(this::discardPiece);
+                gapsByTask.remove(task);
+                lineage.updateDemand(task, false);
+            } else {
+                endDivision(task);
+            }
             return;
         }
+        retention.endRetention(division);
         task.stage.results.withdrawRuns(task);
         List.copyOf(division.getPieces()).forEach(this::reviewPiece);
         task.attempts.stream()
@@ -311,7 +335,7 @@ public final class Divisions {
         // lost.
         if ((piece.isRun() && !piece.task.publishesRuns())
                 || !(piece.isAvailable() || piece.hasStoreCopy())) {
-            discardPiece(piece, true);
+            discardPiece(piece);
         } else if (!piece.isAvailable()) {
             lineage.requestStoreCopy(piece);
         }
@@ -347,7 +371,8 @@ public final class Divisions {
         Division division = task.division;
         if (division != null) {
             task.stage.results.withdrawRuns(task);
-            List.copyOf(division.getPieces()).forEach(piece -> discardPiece(piece, true));
+            List.copyOf(division.getPieces()).forEach(this::discardPiece);
+            retention.endRetention(division);
             task.division = null;
             dividedTasks.remove(task);
             gapsByTask.remove(task);
@@ -355,14 +380,15 @@ public final class Divisions {
         }
     }
 
-    private void discardPiece(Piece piece, boolean isWasted) {
+    private void discardPiece(Piece piece) {
         Division division = piece.task.division;
         if (division != null && piece.isCurrent()) {
             division.removePiece(piece);
             catalog.deleteFile(piece);
-            JobRun job = piece.stage.job;
-            job.addPieceMicros(-piece.computeMicros);
-            job.addRecomputedMicros(isWasted ? piece.computeMicros : 0);
+            if (!piece.isConsumed) {
+                piece.stage.job.addPieceMicros(-piece.computeMicros);
+                piece.stage.job.addRecomputedMicros(piece.computeMicros);
+            }
         }
     }
 
@@ -378,6 +404,7 @@ public final class Divisions {
 
     public void removeJob(JobRun job) {
         dividedTasks.removeIf(task -> task.stage.job == job);
+        retention.removeJob(job);
         gapsByTask.keySet().removeIf(task -> task.stage.job == job);
         tasksByExtractor.values().forEach(tasks -> tasks.removeIf(task -> task.stage.job == job));
     }

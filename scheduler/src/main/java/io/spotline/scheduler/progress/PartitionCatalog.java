@@ -157,6 +157,9 @@ public final class PartitionCatalog {
             if (hasAvailabilityChanged) {
                 lineage.markChanged(partition);
                 attempts.markAvailabilityChanged(partition.stage);
+            } else if (partition.task.division != null) {
+                // A second copy ends the retention of the pieces.
+                lineage.markChanged(partition);
             }
             locations.updateHolders(partition);
         }

@@ -56,6 +56,10 @@ public final class Division {
             List<Attempt> unusedAttempts) {}
 
     public final Task task;
+
+    /** Whether the task has its result, and the pieces only guard against the loss of that. */
+    public boolean isRetained;
+
     private final Map<Long, Piece> piecesById = new LinkedHashMap<>();
     private final TreeMap<Long, Piece> outputsByFirst = new TreeMap<>();
     private final TreeMap<Long, Offer> offersByFirst = new TreeMap<>();

@@ -21,6 +21,9 @@ public final class Piece extends Partition {
 
     public final InputDigests inputDigests;
 
+    /** Whether the result of a head includes this piece and its compute time. */
+    public boolean isConsumed;
+
     private final Division division;
 
     Piece(Division division, PartitionInfo info) {
@@ -64,7 +67,7 @@ public final class Piece extends Partition {
 
     @Override
     public int getTargetCopyCount() {
-        if (range == null || !isCurrent()) {
+        if (range == null || !isCurrent() || division.isRetained) {
             return 0;
         }
         if (!isRun()) {

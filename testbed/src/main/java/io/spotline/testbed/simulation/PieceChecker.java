@@ -14,8 +14,9 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.SchedulerEvent;
-import java.util.ArrayList;
+import io.spotline.scheduler.progress.PieceRetention;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import java.util.Set;
 
 /** Checks how the scheduler uses and deletes pieces, given what the workers have told it. */
 final class PieceChecker {
+    /** The retention starts with the scheduler's next pass. */
+    private static final long MAX_RETENTION_MICROS = PieceRetention.TIMEOUT_MICROS + 1_000_000;
+
     private record Copy(SimulatedPiece piece, long workerId) {}
 
     private final SimulatedCluster cluster;
@@ -30,8 +34,8 @@ final class PieceChecker {
     /** The reported copies that the current leader has not deleted, on its connected workers. */
     private final Map<SimulatedPartition, Set<Copy>> copiesByTask = new HashMap<>();
 
-    /** The tasks with pieces that have succeeded since the scheduler's last pass. */
-    private final List<SimulatedPartition> endedTasks = new ArrayList<>();
+    /** The tasks with pieces that have succeeded, and by when those pieces must be deleted. */
+    private final Map<SimulatedPartition, Long> deadlinesByEndedTask = new LinkedHashMap<>();
 
     private double graceEndSeconds;
 
@@ -58,7 +62,7 @@ final class PieceChecker {
 
     void recordElection() {
         copiesByTask.clear();
-        endedTasks.clear();
+        deadlinesByEndedTask.clear();
         mayHaveQuarantine = false;
         graceEndSeconds =
                 cluster.clock.getNowSeconds() + cluster.control.registrationGraceSeconds();
@@ -90,7 +94,10 @@ final class PieceChecker {
                 addCopy(info, workerId);
                 SimulatedPartition partition = cluster.getPartition(info.getKey());
                 if (copiesByTask.containsKey(partition)) {
-                    endedTasks.add(partition);
+                    deadlinesByEndedTask.put(
+                            partition,
+                            cluster.clock.getNowMicros()
+                                    + (partition.isSinkPart() ? 0 : MAX_RETENTION_MICROS));
                 }
             }
             case TRANSFER_FINISHED -> {
@@ -103,7 +110,7 @@ final class PieceChecker {
             }
             case CORRUPT_PARTITION -> {
                 removeCopy(event.getCorruptPartition(), workerId);
-                endedTasks.remove(cluster.getPartition(event.getCorruptPartition()));
+                deadlinesByEndedTask.remove(cluster.getPartition(event.getCorruptPartition()));
             }
             case PEER_UNREACHABLE -> mayHaveQuarantine = true;
             default -> {}
@@ -131,13 +138,15 @@ final class PieceChecker {
     }
 
     private void removeWorker(long workerId) {
-        endedTasks.clear();
+        deadlinesByEndedTask.clear();
         copiesByTask.values().forEach(copies -> copies.removeIf(copy -> copy.workerId == workerId));
         copiesByTask.values().removeIf(Set::isEmpty);
     }
 
     void checkMessage(long workerId, LeaderMessage message) {
         message.getDeletedPartitionsList().forEach(key -> removeCopy(key, workerId));
+        message.getDeletedPartitionsList()
+                .forEach(key -> deadlinesByEndedTask.remove(cluster.getPartition(key)));
         message.getTasksList().forEach(this::checkExtracts);
         for (AttemptPieces order : message.getAttemptPiecesList()) {
             List<SimulatedPiece> pieces = checkHolders(order.getPieces());
@@ -198,6 +207,11 @@ final class PieceChecker {
 
     /** Call after the messages of each of the scheduler's passes. */
     void checkDeletions() {
+        List<SimulatedPartition> endedTasks =
+                deadlinesByEndedTask.entrySet().stream()
+                        .filter(entry -> entry.getValue() <= cluster.clock.getNowMicros())
+                        .map(Map.Entry::getKey)
+                        .toList();
         if (!mayHaveQuarantine && cluster.clock.getNowSeconds() > graceEndSeconds) {
             for (SimulatedPartition task : endedTasks) {
                 SimulatedJob job = task.stage.job;
@@ -207,6 +221,6 @@ final class PieceChecker {
                         task);
             }
         }
-        endedTasks.clear();
+        endedTasks.forEach(deadlinesByEndedTask::remove);
     }
 }
