@@ -144,7 +144,7 @@ public final class PartitionCatalog {
     /** Gives the copies and the shards of {@code run} to {@code partition}, which replaces it. */
     void replaceRun(Piece run, Partition partition) {
         List<WorkerState> holders = run.holders;
-        partition.storeCopyId = run.storeCopyId;
+        storeCopier.moveCopy(run, partition);
         holders.forEach(holder -> addHolder(partition, holder));
         shards.moveCodeword(run, partition);
         holders.forEach(holder -> removeHolder(run, holder));

@@ -47,7 +47,7 @@ public final class StoreCopier {
 
     private final Map<Long, StoreTransfer> transfersById = new LinkedHashMap<>();
     private final SequencedSet<Partition> uploadCandidates = new LinkedHashSet<>();
-    private final Set<Partition> uploadingFiles = new HashSet<>();
+    private final Set<Partition> transferringFiles = new HashSet<>();
     private final Fleet fleet;
     private final Lineage lineage;
     private final Outbox outbox;
@@ -67,6 +67,11 @@ public final class StoreCopier {
         if (lacksCopy(file)) {
             uploadCandidates.add(file);
         }
+    }
+
+    /** Gives the store copy of {@code run}, if any, to {@code partition}, which replaces it. */
+    public void moveCopy(Piece run, Partition partition) {
+        partition.storeCopyId = run.storeCopyId;
     }
 
     /** The partitions of a completed stage are left to its checkpoint. */
@@ -97,7 +102,7 @@ public final class StoreCopier {
                 && uploadingBytes < MAX_UPLOADING_BYTES
                 && outbox.getNowMicros() >= uploadRetryMicros) {
             Partition file = uploadCandidates.removeFirst();
-            if (lacksCopy(file) && !uploadingFiles.contains(file) && policy.test(file)) {
+            if (lacksCopy(file) && !transferringFiles.contains(file) && policy.test(file)) {
                 startUpload(file);
             }
         }
@@ -118,7 +123,6 @@ public final class StoreCopier {
                 .ifPresent(
                         writer -> {
                             file.stage.checkpoint.hasStoreCopies = true;
-                            uploadingFiles.add(file);
                             uploadingBytes += file.storedBytes;
                             startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, file, writer);
                         });
@@ -137,11 +141,10 @@ public final class StoreCopier {
                 && !workers.isEmpty()
                 && transfersById.size() < MAX_TRANSFER_COUNT) {
             Partition file = lostFiles.removeFirst();
-            if (!isInUse(file) || file.isAvailable() || file.isRestoring) {
+            if (!isInUse(file) || file.isAvailable() || transferringFiles.contains(file)) {
                 continue;
             }
             if (file.hasStoreCopy()) {
-                file.isRestoring = true;
                 restoreCursor = (restoreCursor + 1) % workers.size();
                 startTransfer(TransferKind.TRANSFER_KIND_RESTORE, file, workers.get(restoreCursor));
             } else {
@@ -152,6 +155,7 @@ public final class StoreCopier {
 
     private void startTransfer(TransferKind kind, Partition file, WorkerState worker) {
         long transferId = outbox.createId();
+        transferringFiles.add(file);
         transfersById.put(transferId, new StoreTransfer(kind, file, worker));
         outbox.getMessage(worker)
                 .addTransfers(
@@ -206,15 +210,12 @@ public final class StoreCopier {
     private void removeTransfer(long transferId) {
         StoreTransfer transfer = Objects.requireNonNull(transfersById.remove(transferId));
         Partition file = transfer.file;
+        transferringFiles.remove(file);
         if (transfer.isUpload()) {
-            uploadingFiles.remove(file);
             uploadingBytes -= file.storedBytes;
             offerFile(file);
-        } else {
-            file.isRestoring = false;
-            if (isInUse(file)) {
-                lineage.markChanged(file.task.partition);
-            }
+        } else if (isInUse(file)) {
+            lineage.markChanged(file.task.partition);
         }
     }
 }
