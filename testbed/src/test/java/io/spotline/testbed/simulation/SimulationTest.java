@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.PartitionCounts;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.testbed.trace.Trace;
@@ -17,7 +15,6 @@ import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceEvent.Kind;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -32,27 +29,8 @@ class SimulationTest {
      * Returns a chain of shuffles whose 32 tasks of 10 s take two waves on 8 workers of 2 slots.
      */
     static Scenario createChain(int stageCount, double sourceBytes, StoreProfile store) {
-        List<StageProfile> stages = new ArrayList<>();
-        for (int index = 0; index < stageCount; index++) {
-            stages.add(
-                    new StageProfile(
-                            "stage-" + index,
-                            index == 0
-                                    ? List.of()
-                                    : List.of(
-                                            JobProfile.createInput(
-                                                    index - 1, InputKind.INPUT_KIND_SHUFFLE)),
-                            index == stageCount - 1
-                                    ? OutputKind.OUTPUT_KIND_SINK
-                                    : OutputKind.OUTPUT_KIND_SHUFFLED,
-                            index == 0 ? 32 : 0,
-                            index == 0 ? sourceBytes : 0,
-                            TaskCounts.findRawBytes(32),
-                            320e6,
-                            320,
-                            0,
-                            0));
-        }
+        List<StageProfile> stages =
+                ShuffleChains.createStages(stageCount, 32, sourceBytes, 320e6, 320, 0);
         FleetProfile fleet =
                 new FleetProfile(8, 2, 100e9, new NetworkProfile(1.25e9, 0.5e9, 2.5e-9), 0, 0);
         return Scenario.createBaseline(
