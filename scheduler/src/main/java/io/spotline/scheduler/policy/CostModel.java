@@ -98,10 +98,10 @@ record CostModel(
 
     /**
      * Returns the fraction of the copy throughput that remains after second copies of the job's
-     * output, at the rate at which the job has written so far.
+     * output, at the rate at which the job has written so far without its waits for the input.
      */
     double estimateSpareCapacityFraction(JobRun job) {
-        double workSeconds = Math.max(1, job.usefulMicros) / 1e6 / slotCount;
+        double workSeconds = Math.max(1, job.computeUsefulCpuMicros()) / 1e6 / slotCount;
         return Math.max(
                 0,
                 1

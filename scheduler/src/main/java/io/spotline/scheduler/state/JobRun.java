@@ -40,6 +40,8 @@ public final class JobRun {
     private final JobStart jobStart;
     public final List<StageRun> stages = new ArrayList<>();
 
+    private final List<StageRun> sourceStages = new ArrayList<>();
+
     /** Stages that may have runnable tasks. Remove a stage before changing {@code isCompleted}. */
     public final NavigableSet<StageRun> runnableStages = new TreeSet<>(URGENCY);
 
@@ -150,9 +152,19 @@ public final class JobRun {
             stages.add(stage);
             if (stage.inputs.isEmpty()) {
                 advancedStages.add(stage);
+                sourceStages.add(stage);
             }
         }
         updateUsedStages();
+    }
+
+    /** Returns the slot time of the accepted results, without their waits for the store. */
+    public double computeUsefulCpuMicros() {
+        double micros = (double) usefulMicros;
+        for (StageRun stage : sourceStages) {
+            micros -= stage.counters.storeWaitFraction * (double) stage.results.computeMicros;
+        }
+        return micros;
     }
 
     /** Derives the stage count and the depths, to which unused stages add nothing. */
