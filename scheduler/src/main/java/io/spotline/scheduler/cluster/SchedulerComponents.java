@@ -1,0 +1,189 @@
+package io.spotline.scheduler.cluster;
+
+import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.autoscale.FleetSizer;
+import io.spotline.scheduler.autoscale.WorkerRetirement;
+import io.spotline.scheduler.dispatch.AttemptClassifier;
+import io.spotline.scheduler.dispatch.AttemptSplitter;
+import io.spotline.scheduler.dispatch.DeterminismVerifier;
+import io.spotline.scheduler.dispatch.FailureHandler;
+import io.spotline.scheduler.dispatch.GapDispatcher;
+import io.spotline.scheduler.dispatch.HangBreaker;
+import io.spotline.scheduler.dispatch.LeaseManager;
+import io.spotline.scheduler.dispatch.RangeAssigner;
+import io.spotline.scheduler.dispatch.Speculator;
+import io.spotline.scheduler.dispatch.TaskDispatcher;
+import io.spotline.scheduler.estimate.CopyCostEstimator;
+import io.spotline.scheduler.estimate.RevocationEstimator;
+import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.health.HealthMonitor;
+import io.spotline.scheduler.ledger.TimeLedger;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.membership.JvmAllocator;
+import io.spotline.scheduler.membership.WorkerEvents;
+import io.spotline.scheduler.membership.WorkerLifecycle;
+import io.spotline.scheduler.policy.LayoutPolicy;
+import io.spotline.scheduler.policy.PiecePolicy;
+import io.spotline.scheduler.policy.ProtectionPlanner;
+import io.spotline.scheduler.policy.StoreCopyPolicy;
+import io.spotline.scheduler.progress.DiskReclaimer;
+import io.spotline.scheduler.progress.Divisions;
+import io.spotline.scheduler.progress.InventoryQueue;
+import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.progress.PartitionCatalog;
+import io.spotline.scheduler.report.Accountant;
+import io.spotline.scheduler.report.Forecaster;
+import io.spotline.scheduler.report.StallDetector;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.stripe.GridPlacement;
+import io.spotline.scheduler.stripe.ShardAdoption;
+import io.spotline.scheduler.stripe.ShardCatalog;
+import io.spotline.scheduler.stripe.ShardRepairer;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.CopyBatcher;
+import io.spotline.scheduler.transfer.CopyPlacement;
+import io.spotline.scheduler.transfer.Replicator;
+import io.spotline.scheduler.transfer.StoreCopier;
+import java.util.Map;
+
+/** Creates and connects the components to which a {@link ClusterScheduler} routes its events. */
+final class SchedulerComponents {
+    final Fleet fleet = new Fleet();
+    final Lineage lineage = new Lineage();
+    final RevocationEstimator estimator = new RevocationEstimator(fleet);
+    final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
+    final CopyCostEstimator copyCosts = new CopyCostEstimator(fleet);
+    final LocationPublisher locations;
+    final TimeLedger ledger;
+    final Attempts attempts;
+    final Accountant accountant;
+    final Forecaster forecaster;
+    final StallDetector stalls;
+    final CopyBatcher copyBatcher;
+    final Replicator replicator;
+    final ShardRepairer shardRepairer;
+    final ShardAdoption shardAdoption;
+    final LayoutPolicy layouts;
+    final CheckpointTransfers checkpoints;
+    final StoreCopier storeCopier;
+    final StoreCopyPolicy storeCopyPolicy;
+    final JobProgress progress;
+    final InventoryQueue inventories;
+    final DiskReclaimer reclaimer;
+    final ProtectionPlanner planner;
+    final HealthMonitor health;
+    final DeterminismVerifier verifier;
+    final TaskDispatcher dispatcher;
+    final RangeAssigner rangeAssigner;
+    final Speculator speculator;
+    final HangBreaker hangBreaker;
+    final Divisions divisions;
+    final GapDispatcher gapDispatcher;
+    final AttemptSplitter splitter;
+    final WorkerEvents workerEvents;
+    final WorkerLifecycle lifecycle;
+    final JvmAllocator jvms;
+    final FleetSizer sizer;
+
+    SchedulerComponents(SchedulerConfig config, Map<Long, JobRun> jobsById, Outbox outbox) {
+        locations = new LocationPublisher(outbox);
+        ledger = new TimeLedger(fleet, outbox);
+        attempts = new Attempts(fleet, lineage, locations, ledger, outbox);
+
+        accountant = new Accountant(jobsById.values(), fleet, outbox);
+        forecaster = new Forecaster(config.autoscaling(), fleet, accountant, copyCosts, outbox);
+        stalls = new StallDetector(config.minWorkerCount(), fleet, outbox);
+
+        CopyPlacement placement = new CopyPlacement(fleet, estimator);
+        copyBatcher = new CopyBatcher(fleet, outbox);
+        replicator = new Replicator(placement, copyBatcher, copyCosts, outbox);
+        checkpoints =
+                new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
+
+        storeCopier = new StoreCopier(fleet, lineage, outbox);
+        ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
+        GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
+        shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, outbox);
+        shardAdoption = new ShardAdoption(jobsById, shards, gridPlacement);
+        layouts = new LayoutPolicy(fleet, copyCosts, shardRepairer, outbox);
+
+        progress = new JobProgress(lineage, ledger, outbox);
+        PartitionCatalog catalog =
+                new PartitionCatalog(
+                        lineage,
+                        attempts,
+                        locations,
+                        replicator,
+                        storeCopier,
+                        shards,
+                        progress,
+                        outbox);
+        divisions = new Divisions(lineage, attempts, catalog, outbox);
+        inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
+        reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
+        planner =
+                new ProtectionPlanner(
+                        fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
+
+        storeCopyPolicy = new StoreCopyPolicy(fleet, planner, bandwidth, outbox);
+        health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
+        FailureHandler failures = new FailureHandler(fleet, progress, health, outbox);
+        verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
+        LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
+        AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
+        rangeAssigner = new RangeAssigner(fleet, leases, divisions);
+        dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
+        gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);
+        splitter =
+                new AttemptSplitter(
+                        fleet,
+                        divisions,
+                        copyCosts,
+                        new PiecePolicy(fleet, planner, copyCosts),
+                        leases,
+                        classifier,
+                        outbox);
+        speculator = new Speculator(fleet, attempts, leases, classifier, health, outbox);
+        hangBreaker = new HangBreaker(fleet, attempts, classifier, outbox);
+
+        workerEvents =
+                new WorkerEvents(
+                        jobsById,
+                        attempts,
+                        catalog,
+                        divisions,
+                        replicator,
+                        shards,
+                        shardRepairer,
+                        checkpoints,
+                        storeCopier,
+                        failures,
+                        verifier,
+                        planner,
+                        outbox);
+        lifecycle =
+                new WorkerLifecycle(
+                        jobsById,
+                        fleet,
+                        attempts,
+                        locations,
+                        estimator,
+                        accountant,
+                        placement,
+                        replicator,
+                        shardRepairer,
+                        divisions,
+                        checkpoints,
+                        catalog,
+                        failures,
+                        health,
+                        outbox);
+        jvms = new JvmAllocator(jobsById, fleet, outbox);
+        WorkerRetirement retirement = new WorkerRetirement(fleet, attempts, lifecycle, outbox);
+        sizer = new FleetSizer(config, jobsById, fleet, retirement, outbox);
+    }
+}
