@@ -27,7 +27,13 @@ public final class RaftAdmin {
     public void stopReplica() throws IOException {
         try (RaftClient client = createClient(RaftGroupId.randomId())) {
             var groups = client.getGroupManagementApi(peer.getId());
-            assertThat(groups.remove(findGroupId(), false, false).isSuccess()).isTrue();
+            RaftGroupId groupId = findGroupId();
+            try {
+                assertThat(groups.remove(groupId, false, false).isSuccess()).isTrue();
+            } catch (IOException e) {
+                // The member can notice the stop and close its server before the reply is sent.
+                assertThat(e).hasMessageContaining("CANCELLED");
+            }
         }
     }
 
