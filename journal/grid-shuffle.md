@@ -20,3 +20,71 @@ Two steps restore it. A holder sends missing shards, and a file without a holder
 | A shard is found by task, digest and index | Stripes of attempts that were never accepted are never read, and need no deletion before the stage's. |
 | The leader's record of shards can be too optimistic | A reader falls back to the holder, and a failed decoding makes the file lost. No result and no progress depends on a stripe. |
 | Burst protection is more parity on the same codeword | Parity shard i does not depend on the number of shards, so the repair step also widens a code. |
+
+## What each step gains (simulated)
+
+HashChain, 45 stages, `crash` with seed 7411, `--network overlay`, one night each, in seconds. The profile's ideal time is 502 s.
+
+| Step | 100 workers | 300 | 800 |
+| --- | --- | --- | --- |
+| Before, with the health monitor missing too (bea9e86) | 678 | | 1,127 |
+| Runs and the health monitor, without prefetching (`adaptive-direct`) | 688 | 817 | 1,112 |
+| Stripes, with a run every 2 s | | | 869 |
+| Longer runs, key ranges by worker speed, lost ranges shared at once, wide parity in one batch | 668 | 694 | |
+| New JVMs kept out of stripes and tails | | 708 | 745 |
+
+Runs alone gain nothing, as the study had predicted. The last step costs 14 s in the simulator, whose new workers serve at full speed, and
+gains about 1.5 s per stage on real machines. ReduceChain takes 754 s on 800 workers, 2.6% more than HashChain in proportion to its ideal
+time of 495 s. The health monitor's own gain is in [worker-health.md](worker-health.md).
+
+Options on 800 workers and the first 9 stages, where a night without faults takes 116 s:
+
+| Option | Wall time | Splits | Runs per stage |
+| --- | --- | --- | --- |
+| Equal initial ranges, a run every 4 s | 133 s | 10,794 | 5,893 |
+| Initial ranges by worker speed | 135 s | 6,082 | 4,682 |
+| The same, with runs that end only at splits | 135 s | | |
+| The same, with a run every 6.4 s (6 s was chosen) | 131 s | | |
+
+The differences in time are within one night's noise. Ranges by speed were kept for their fewer messages. On 13 stages, waiting 200 ms for a
+slot in a gap's column changed nothing (211 s).
+
+## On real machines (measured, time-scaled)
+
+One-core VMs, seed 7411, `--peer-timeout 10s` and otherwise default timeouts, one run each. Every completed run had the right output.
+
+| Build | Machines | Night | Wall time | ÷ ideal time | Compute | Fetch | Tail | Absent | Simulated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 100 | `crash` | 704 s | 1.35 | | | | | |
+| 8ead293 | 100 | none, 10 stages | 125 s | 1.15 | 108 | 11 | 3 | 0 | |
+| 8ead293 | 100 | `crash` | 745 s | 1.43 | 594 | 34 | 43 | 62 | |
+| 2893021 | 300 | none, 10 stages | 141 s | 1.32 | | | | | |
+| 2893021 | 300 | `crash`, stopped after 27 stages | 513 s | 1.67 | | | | | |
+| 7094bad | 300 | `crash` | 812 s | 1.56 | 612 | 55 | 54 | 61 | 708 s |
+
+**The first grid was slower than 0.2.0 on 100 machines.** A worker received 3.0 GB for 0.83 GB of shuffle, and a stage with a wide code
+computed 2 s longer, twice the policy's estimate.
+
+**Nearly every long tail involved a JVM that had started seconds before.** The simulator models none of this.
+
+| Observation | Change |
+| --- | --- |
+| A lost cell went to the worker with the fewest cells, which is always the newest. It then served its column for 2 to 5 s. | For 20 s, a worker gets no stripes while an older one of its column can take them, and decodes last. |
+| A worker that joined late in a stage fetched for 2 to 5 s, was split, and served extracts to 20 new connections for up to 3.6 s. | It gets no range within 10 s of the stage's expected end. Ranges that it releases are read from the relays (not yet measured on 300). |
+| The ahead-of-time cache had been trained without TLS peers and stripes. | The training run has both. This alone did not remove the tails. |
+| Wide parity was sent while readers fetched. | It starts 1.5 s after the stage's end. |
+
+Stages 2 to 17 took 17.0 s on average before these changes, and 15.5 s after. Wrong guess: that slots starve the network threads. With
+slot threads at nice 10 from stage 16 of the stopped run, tails were no shorter, and one new worker ran alone for 3 s without being split.
+
+## Open
+
+- **The leader's machine.** At 300 workers it receives 10 packets per worker and second, and each of its two tunnel threads uses 40% to 45% of a
+  core. That extrapolates to saturation at 800. Table deltas go to every reader at each loss, and should be batched first.
+- **A worker's first 20 connections as a server** take about 120 ms each, even when it is over 20 s old. They still cause a tail of 2 s in every
+  fourth stage. Connecting a column to its new member in advance should remove that.
+- **Pending extracts have no timeout.** Twice, no slot ran for 2 and 4 s before a tiny range was leased; this is the probable cause.
+- **The second burst cost 58 s**, of which 25 s were absent workers and 17 s rebuilds and their wait.
+- Stage 0 is not striped under `lineage`, so stage 1 opens 300 connections per worker, and fetches for 8 s. The layout's cost ignores connections.
+- A file has one order at a time, so a stripe that readers need can wait behind its wide parity. Shards that arrive after their stage's deletion
+  stay until the job ends. Inputs of joins keep heads.
