@@ -27,7 +27,7 @@ HashChain, 45 stages, `crash` with seed 7411, `--network overlay`, one night eac
 
 | Step | 100 workers | 300 | 800 |
 | --- | --- | --- | --- |
-| Before, with the health monitor missing too (bea9e86) | 678 | | 1,127 |
+| Before runs and stripes (bea9e86) | 678 | | 1,127 |
 | Runs and the health monitor, without prefetching (`adaptive-direct`) | 688 | 817 | 1,112 |
 | Stripes, with a run every 2 s | | | 869 |
 | Longer runs, key ranges by worker speed, lost ranges shared at once, wide parity in one batch | 668 | 694 | |
@@ -74,7 +74,7 @@ computed 2 s longer, twice the policy's estimate.
 | The ahead-of-time cache had been trained without TLS peers and stripes. | The training run has both. This alone did not remove the tails. |
 | Wide parity was sent while readers fetched. | It starts 1.5 s after the stage's end. |
 
-Stages 2 to 17 took 17.0 s on average before these changes, and 15.5 s after. Wrong guess: that slots starve the network threads. With
+Stages 2 to 17 took 16.9 s on average before these changes, and 15.5 s after. Wrong guess: that slots starve the network threads. With
 slot threads at nice 10 from stage 16 of the stopped run, tails were no shorter, and one new worker ran alone for 3 s without being split.
 
 ## Open
