@@ -7,6 +7,7 @@ import io.spotline.protocol.message.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,57 +22,107 @@ public final class StoreHandover {
     private static final Duration MIN_BACKOFF = Duration.ofSeconds(1);
     private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
 
+    /** What the monitor reads and does during one term as the leader. */
+    interface LeaderTerm {
+        void sleep(Duration duration) throws InterruptedException;
+
+        boolean isStoreReachable();
+
+        /** Returns a follower that can reach the store. */
+        Optional<String> findSuccessorId();
+
+        void transferLeadership(String successorId) throws IOException;
+
+        boolean isLeading();
+    }
+
     private final PeerHttpClient peerClient;
-    private volatile long nextHandoverNanos = System.nanoTime();
+    private final LongSupplier nanoClock;
+    private volatile long nextHandoverNanos;
     private volatile long backoffNanos;
 
     public StoreHandover(PeerHttpClient peerClient) {
+        this(peerClient, System::nanoTime);
+    }
+
+    StoreHandover(PeerHttpClient peerClient, LongSupplier nanoClock) {
         this.peerClient = peerClient;
+        this.nanoClock = nanoClock;
+        nextHandoverNanos = nanoClock.getAsLong();
     }
 
     /** Runs until the thread is interrupted. */
     void monitorStore(RaftMember member, StoreProbe probe) throws InterruptedException {
+        monitorStore(new RaftLeaderTerm(member, probe, peerClient));
+    }
+
+    void monitorStore(LeaderTerm term) throws InterruptedException {
         int checkCount = 0;
         while (true) {
-            Thread.sleep(CHECK_INTERVAL);
+            term.sleep(CHECK_INTERVAL);
             Optional<String> successorId =
-                    probe.isReachable() || System.nanoTime() - nextHandoverNanos < 0
+                    term.isStoreReachable() || nanoClock.getAsLong() - nextHandoverNanos < 0
                             ? Optional.empty()
-                            : findSuccessorId(member);
+                            : term.findSuccessorId();
             checkCount = successorId.isPresent() ? checkCount + 1 : 0;
-            if (checkCount >= REQUIRED_CHECK_COUNT && !probe.isReachable()) {
-                transferLeadership(member, successorId.orElseThrow());
+            if (checkCount >= REQUIRED_CHECK_COUNT && !term.isStoreReachable()) {
+                transferLeadership(term, successorId.orElseThrow());
             }
         }
     }
 
-    private Optional<String> findSuccessorId(RaftMember member) {
-        return member.createMemberStatuses().stream()
-                .filter(status -> status.getRole().equals("follower"))
-                .filter(
-                        status ->
-                                peerClient.canReachStore(
-                                        CoordinatorAddress.parseAddress(status.getApiAddress())))
-                .map(CoordinatorStatus::getCoordinatorId)
-                .findFirst();
-    }
-
-    private void transferLeadership(RaftMember member, String successorId) {
+    private void transferLeadership(LeaderTerm term, String successorId) {
         LOG.warn("member {} can reach the store; transferring the leadership to it", successorId);
-        boolean isRepetition = System.nanoTime() - nextHandoverNanos < MAX_BACKOFF.toNanos();
+        boolean isRepetition = nanoClock.getAsLong() - nextHandoverNanos < MAX_BACKOFF.toNanos();
         backoffNanos =
                 Math.clamp(
                         isRepetition ? 2 * backoffNanos : 0,
                         MIN_BACKOFF.toNanos(),
                         MAX_BACKOFF.toNanos());
-        nextHandoverNanos = System.nanoTime() + backoffNanos;
+        nextHandoverNanos = nanoClock.getAsLong() + backoffNanos;
         try {
-            member.transferLeadership(successorId);
+            term.transferLeadership(successorId);
         } catch (IOException e) {
             // A successful transfer can interrupt this thread before it has the reply.
-            if (member.findLeaderTerm().isPresent()) {
+            if (term.isLeading()) {
                 LOG.warn("cannot transfer the leadership: {}", e.toString());
             }
+        }
+    }
+
+    private record RaftLeaderTerm(RaftMember member, StoreProbe probe, PeerHttpClient peerClient)
+            implements LeaderTerm {
+        @Override
+        public void sleep(Duration duration) throws InterruptedException {
+            Thread.sleep(duration);
+        }
+
+        @Override
+        public boolean isStoreReachable() {
+            return probe.isReachable();
+        }
+
+        @Override
+        public Optional<String> findSuccessorId() {
+            return member.createMemberStatuses().stream()
+                    .filter(status -> status.getRole().equals("follower"))
+                    .filter(
+                            status ->
+                                    peerClient.canReachStore(
+                                            CoordinatorAddress.parseAddress(
+                                                    status.getApiAddress())))
+                    .map(CoordinatorStatus::getCoordinatorId)
+                    .findFirst();
+        }
+
+        @Override
+        public void transferLeadership(String successorId) throws IOException {
+            member.transferLeadership(successorId);
+        }
+
+        @Override
+        public boolean isLeading() {
+            return member.findLeaderTerm().isPresent();
         }
     }
 }
