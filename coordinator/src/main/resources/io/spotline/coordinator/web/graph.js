@@ -23,7 +23,9 @@ function getProtectionLevel(stage) {
 
 function formatProtection(stage) {
   if (stage.output_kind === "sink") return "job output";
-  const copies = stage.copy_count > 1 ? [`${stage.copy_count} copies`] : [];
+  const redundancy =
+    stage.stripe_count > 0 ? `${stage.stripe_count}+${stage.parity_count} shards` : `${stage.copy_count} copies`;
+  const copies = stage.copy_count > 1 ? [redundancy] : [];
   const checkpoint = stage.checkpoint_state === "none" ? [] : [`checkpoint ${stage.checkpoint_state}`];
   return [...copies, ...checkpoint].join(", ") || "lineage only";
 }
