@@ -61,6 +61,7 @@ One-core VMs, seed 7411, `--peer-timeout 10s` and otherwise default timeouts, on
 | 2893021 | 300 | none, 10 stages | 141 s | 1.32 | | | | | |
 | 2893021 | 300 | `crash`, stopped after 27 stages | 513 s | 1.67 | | | | | |
 | 7094bad | 300 | `crash` | 812 s | 1.56 | 612 | 55 | 54 | 61 | 708 s |
+| 273199f | 100 | `crash` | 717 s | 1.38 | 585 | 31 | 25 | 61 | 668 s, before the changes for new JVMs |
 
 **The first grid was slower than 0.2.0 on 100 machines.** A worker received 3.0 GB for 0.83 GB of shuffle, and a stage with a wide code
 computed 2 s longer, twice the policy's estimate.
@@ -70,7 +71,7 @@ computed 2 s longer, twice the policy's estimate.
 | Observation | Change |
 | --- | --- |
 | A lost cell went to the worker with the fewest cells, which is always the newest. It then served its column for 2 to 5 s. | For 20 s, a worker gets no stripes while an older one of its column can take them, and decodes last. |
-| A worker that joined late in a stage fetched for 2 to 5 s, was split, and served extracts to 20 new connections for up to 3.6 s. | It gets no range within 10 s of the stage's expected end. Ranges that it releases are read from the relays (not yet measured on 300). |
+| A worker that joined late in a stage fetched for 2 to 5 s, was split, and served extracts to 20 new connections for up to 3.6 s. | It gets no range within 10 s of the stage's expected end. Ranges that it releases are read from the relays (measured only on 100, where all four changes cut fetching in tails from 16 s to 1 s). |
 | The ahead-of-time cache had been trained without TLS peers and stripes. | The training run has both. This alone did not remove the tails. |
 | Wide parity was sent while readers fetched. | It starts 1.5 s after the stage's end. |
 
@@ -79,6 +80,10 @@ slot threads at nice 10 from stage 16 of the stopped run, tails were no shorter,
 
 ## Open
 
+- **On 100 machines the grid is no faster than 0.2.0** (717 s against 704 s, one run each, on different machines). `adaptive-direct` with runs has
+  not been measured there. If it wins, the layout needs a higher worker count.
+- **The report's bill ratio is too low with stripes:** 0.304 against a measured 0.326 on 100 machines. The probable cause is that slot time
+  under `crash` is 12% above the ideal, of which the estimate subtracts only the modeled cost of copies.
 - **The leader's machine.** At 300 workers it receives 10 packets per worker and second, and each of its two tunnel threads uses 40% to 45% of a
   core. That extrapolates to saturation at 800. Table deltas go to every reader at each loss, and should be batched first.
 - **A worker's first 20 connections as a server** take about 120 ms each, even when it is over 20 s old. They still cause a tail of 2 s in every
