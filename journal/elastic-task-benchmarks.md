@@ -35,6 +35,27 @@ Earlier runs on a loaded machine, with seed 7, one each:
 The guess that the losses would need a change to `PiecePolicy` was wrong for a cold start. A cluster with a long history without
 losses may decide against copies of pieces; that was not measured.
 
+## The same jobs with input digests
+
+The question was whether the jobs stay within 1.10 times their ideal after the [fixes for repeated execution](repeated-execution.md).
+`measure_scheduling.py --seed 11 --rounds 1`, three times, on 24 × 1 at commit 9774b2d, 1,000 CPU-seconds, on the same kind of VM. Each
+ideal time is that run's task time ÷ 24. Steal is the CPU-seconds for which the VM waited for its host, during the run and its setup.
+
+| case | wall, seconds | task seconds | ÷ ideal | splits | steal |
+| --- | --- | --- | --- | --- | --- |
+| `even` | 43.96, 44.03 | 1036, 1038 | 1.018, 1.018 | 47, 48 | 29, 49 |
+| `scattered` | 44.13, 45.11, 44.46 | 1020, 1041, 1029 | 1.039, 1.040, 1.037 | 175, 181, 181 | 1, 46, 23 |
+| `contiguous` | 49.65, 44.63, 43.61 | 1162, 1044, 1023 | 1.026, 1.026, 1.024 | 91, 82, 86 | 227, 45, 0 |
+| `pipe` | 54.02, 49.78, 49.14 | 1251, 1159, 1133 | 1.037, 1.031, 1.041 | 72, 71, 71 | 176, 63, 26 |
+
+- Steal raises the task time too. Against each case's least task time, as in the first table, the two runs with the most steal
+  are at 1.17 (`contiguous`) and 1.14 (`pipe`), and the other nine at 1.06 or less.
+- Against the command's hashing alone (1125, 1061 and 1048 s ÷ 24), `pipe` is at 1.15, 1.13 and 1.12, and was at 1.10 to 1.12. These runs
+  cannot separate the cost of the digests from the steal.
+- The series' time limit excluded the third run of `even`, the runs with losses, and alternating runs of 0.2.0.
+- For the same reason, a wrapper computed the reference for every 13th line only. It also checked that each output had all 100,000 seeds
+  in order. The outputs of each case were identical, and those of `pipe` equal those of `even`.
+
 ## The nightly pipeline against 0.1.0
 
 `compare_releases.py --workloads nightly --seed 11` at `large`, commit 7873922, in alternating runs. Steal is the CPU-seconds for which the
