@@ -403,6 +403,10 @@ public final class Divisions {
     }
 
     public void removeJob(JobRun job) {
+        // A queued update would discard pieces that the workers' totals no longer include.
+        dividedTasks.stream()
+                .filter(task -> task.stage.job == job)
+                .forEach(task -> task.division = null);
         dividedTasks.removeIf(task -> task.stage.job == job);
         retention.removeJob(job);
         gapsByTask.keySet().removeIf(task -> task.stage.job == job);
