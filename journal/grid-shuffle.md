@@ -80,6 +80,11 @@ slot threads at nice 10 from stage 16 of the stopped run, tails were no shorter,
 
 ## Open
 
+- **ReduceChain on 100 machines under `crash`** (273199f) needed 888 s for 41 stages, 1.88 times their ideal time, and was cancelled at its timeout.
+  It copied 594 GB for 81 GB of partitions, where HashChain copied 211 GB for 85 GB. Stages 23 to 31 had 15 parity shards per 10 stripes, and
+  all lost files in the second burst, so 13 stages were partly rebuilt in 183 s. The cause is not established. Guesses: combiner output is uneven across
+  columns, so few parity shards carry the overflow of long stripes, which the cost model ignores; or wide parity lagged. The simulator shows neither.
+  Five workers were also quarantined for broken links.
 - **On 100 machines the grid is no faster than 0.2.0** (717 s against 704 s, one run each, on different machines). `adaptive-direct` with runs has
   not been measured there. If it wins, the layout needs a higher worker count.
 - **The report's bill ratio is too low with stripes:** 0.304 against a measured 0.326 on 100 machines. The probable cause is that slot time

@@ -344,3 +344,16 @@ the first 12 jobs and the fault kinds of every seed below 12000 equals that of `
 - In seed 13007 the fault also repeated at once, and had left the broken worker alone for 17 s. That was not intended, and it now pauses for 4 to 6 s.
 - In seed 13019 a probe was ahead of a divided function, so each range logged it again, which `failover` took for a repeated task. The probe is gone.
 - The checks of checkpoints expected one object per task. They now take the names of runs' objects from the stage's record, and require each.
+
+### 100 seeds at `9774b2d`
+
+Seeds 3301, 11341 and 11505 and 100 new ones, six at a time, at load averages of up to 300 on 32 cores (measured). 97 passed, the three old ones among them.
+
+| # | Violation | Cause | Seeds | Fix |
+| --- | --- | --- | --- | --- |
+| 37 | A job failed with "entry ... is damaged". | Its jar was damaged on several workers. The error counts as the task's, and a worker keeps the loaded jar. It should count as the worker's, which should install the jar again under a new path, since the JDK caches jar URLs. | 14825 | Open |
+| 38 | Two idle workers had `stored_bytes` of -335,192. | From reading: a division's pieces were discarded after its job had been subtracted from the totals. | 12805 | Removed jobs keep no divisions. No test reproduces it. |
+
+Seeds 11801, 11802, 11810 and 11815 failed `no_rollback` by an error of the checker, which took a join's filter stage for the stage that runs the
+join's function. Their histories pass with the corrected lookup. That correction, and the exemption of store copies from `checkpoint_reads`, came
+from authors of the product; the second has had another reader, and the first has not.
