@@ -111,7 +111,7 @@ class Job:
             index
             for index, stage in enumerate(self.stages)
             if operator in stage["operator_names"]
-            and not stage["name"].endswith(" (filter)")
+            and not stage.get("name", "").endswith(" (filter)")
             and all(
                 source.get("kind") != "INPUT_KIND_CONDITION"
                 for source in stage.get("inputs", [])
