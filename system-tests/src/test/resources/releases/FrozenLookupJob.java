@@ -22,6 +22,10 @@ public final class FrozenLookupJob implements Job {
 
     @Override
     public void define(Pipeline pipeline) {
+        FrozenJob.writeTotals(computeTotals(pipeline));
+    }
+
+    static Dataset<FrozenJob.Total> computeTotals(Pipeline pipeline) {
         pipeline.setBroadcastLimit(BROADCAST_LIMIT_BYTES);
         Dataset<Sum> seeds =
                 FrozenJob.computeTotals(pipeline)
@@ -31,8 +35,7 @@ public final class FrozenLookupJob implements Job {
         Dataset<Sum> sums = combineSums(seeds);
         KeyedDataset<Long, Sum> largeTable =
                 seeds.flatMap(Sum.class, FrozenLookupJob::emitTableRows).keyByLong(Sum::key);
-        FrozenJob.writeTotals(
-                sums.keyByLong(Sum::key)
+        return sums.keyByLong(Sum::key)
                         .leftJoin(
                                 largeTable.broadcast(),
                                 Sum.class,
@@ -53,7 +56,7 @@ public final class FrozenLookupJob implements Job {
                         .repartition()
                         .map(
                                 FrozenJob.Total.class,
-                                sum -> new FrozenJob.Total(sum.key(), sum.value())));
+                                sum -> new FrozenJob.Total(sum.key(), sum.value()));
     }
 
     /** The first combiner flushes on its key count, and the second on its input size. */

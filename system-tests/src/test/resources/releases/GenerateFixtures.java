@@ -39,12 +39,14 @@ public final class GenerateFixtures {
      * @param jobClasses the job's class, and those that it uses
      * @param compressions the option of each worker
      * @param encodings the block encodings that the checkpoints must contain
+     * @param completedJobOptions further options of the completed job
      * @param stoppedJobs by descending stage index, because a held upload stops every later job
      */
     private record Release(
             List<String> jobClasses,
             List<String> compressions,
             Set<Integer> encodings,
+            String completedJobOptions,
             List<StoppedJob> stoppedJobs) {}
 
     private static final Map<String, Release> RELEASES_BY_VERSION = Map.of(
@@ -53,6 +55,7 @@ public final class GenerateFixtures {
                     List.of("FrozenJob"),
                     List.of("none", "lz4", "zstd"),
                     Set.of(0, 1, 2),
+                    "",
                     List.of(new StoppedJob("stopped-late", 10), new StoppedJob("stopped-early", 2))),
             // Commit 9a20082. The jobs stop at the second divided stage, at the responses of the
             // second lookup, at the shuffle of its table, and at the join's right side.
@@ -60,8 +63,18 @@ public final class GenerateFixtures {
                     List.of("FrozenLookupJob", "FrozenJob"),
                     List.of("adaptive", "adaptive", "adaptive"),
                     Set.of(0, 2, 3),
+                    "",
                     List.of(new StoppedJob("stopped-late", 32), new StoppedJob("stopped-lookup", 25),
-                            new StoppedJob("stopped-table", 21), new StoppedJob("stopped-early", 2))));
+                            new StoppedJob("stopped-table", 21), new StoppedJob("stopped-early", 2))),
+            // Commit 059e595. The jobs stop behind the stage with runs, at the second divided stage,
+            // at the responses of the second lookup, and at the join's filter.
+            "0.3.0", new Release(
+                    List.of("FrozenRunsJob", "FrozenLookupJob", "FrozenJob"),
+                    List.of("adaptive", "adaptive", "adaptive"),
+                    Set.of(0, 2, 3),
+                    " --retain-completed --retain=87600h",
+                    List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
+                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 2))));
 
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;
@@ -146,7 +159,7 @@ public final class GenerateFixtures {
             runCommand("put rows.tsv s3://spotline/input" + connection);
             String submit = submitCommand + " --input=s3://spotline/input/rows.tsv"
                     + connection + " --name=%1$s --idempotency-key=%1$s --output=s3://spotline/%1$s";
-            runCommand(submit.formatted("completed") + " --wait");
+            runCommand(submit.formatted("completed") + " --wait" + release.completedJobOptions());
 
             // Under checkpoint-all, a job stops at the stage whose uploads the store holds.
             submit += " --policy=checkpoint-all";

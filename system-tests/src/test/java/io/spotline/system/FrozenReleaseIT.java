@@ -50,7 +50,19 @@ class FrozenReleaseIT {
                         "stopped-lookup",
                         25,
                         "stopped-late",
-                        32));
+                        32)),
+        V0_3_0(
+                "0.3.0",
+                2,
+                Map.of(
+                        "stopped-early",
+                        2,
+                        "stopped-lookup",
+                        26,
+                        "stopped-late",
+                        33,
+                        "stopped-runs",
+                        36));
 
         final String version;
         final int partCount;
@@ -190,7 +202,7 @@ class FrozenReleaseIT {
         return report;
     }
 
-    private static JobReport findJob(FrozenCluster cluster, String jobName) throws Exception {
+    static JobReport findJob(FrozenCluster cluster, String jobName) throws Exception {
         return cluster.client.listJobs().getJobsList().stream()
                 .filter(job -> job.getName().equals(jobName))
                 .findFirst()

@@ -1,0 +1,31 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.JobReport;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the kinds of stored data that release 0.3.0 introduced. See {@link FrozenReleaseIT}. */
+class FrozenRetentionIT {
+    private static final int RUNS_STAGE_INDEX = 35;
+
+    @Test
+    void opensRetainedDataTaskLogsAndRuns(@TempDir Path directory) throws Exception {
+        FrozenCluster.extractFixtures("0.3.0", directory);
+        try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.startCoordinator();
+
+            String jobId = FrozenReleaseIT.findJob(cluster, "completed").getJobId();
+            assertThat(cluster.client.listRetainedJobs().toString()).contains(jobId);
+            assertThat(cluster.client.getTaskLogPage(jobId, RUNS_STAGE_INDEX, null, "").toString())
+                    .contains("processing key 1");
+            JobReport stopped =
+                    cluster.client.getJob(
+                            FrozenReleaseIT.findJob(cluster, "stopped-runs").getJobId());
+            assertThat(stopped.getStages(RUNS_STAGE_INDEX).getCheckpointState()).isEqualTo("saved");
+            assertThat(stopped.getStages(RUNS_STAGE_INDEX).getRunCount()).isGreaterThan(1);
+        }
+    }
+}
