@@ -67,14 +67,14 @@ public final class GenerateFixtures {
                     List.of(new StoppedJob("stopped-late", 32), new StoppedJob("stopped-lookup", 25),
                             new StoppedJob("stopped-table", 21), new StoppedJob("stopped-early", 2))),
             // Commit 059e595. The jobs stop behind the stage with runs, at the second divided stage,
-            // at the responses of the second lookup, and at the join's filter.
+            // at the responses of the second lookup, and at the join.
             "0.3.0", new Release(
                     List.of("FrozenRunsJob", "FrozenLookupJob", "FrozenJob"),
                     List.of("adaptive", "adaptive", "adaptive"),
                     Set.of(0, 2, 3),
                     " --retain-completed --retain=87600h",
                     List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
-                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 2))));
+                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4))));
 
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;

@@ -56,7 +56,7 @@ class FrozenReleaseIT {
                 2,
                 Map.of(
                         "stopped-early",
-                        2,
+                        4,
                         "stopped-lookup",
                         26,
                         "stopped-late",
