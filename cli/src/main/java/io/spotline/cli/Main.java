@@ -31,8 +31,14 @@ public final class Main {
     public static void main(String[] arguments) {
         // The machine's locale would otherwise format the numbers in logs, tables and object names.
         Locale.setDefault(Locale.US);
-        System.exit(
-                createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        int exitCode =
+                createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+        if (exitCode == ExitCode.SUCCESS.getNumber() && System.out.checkError()) {
+            System.err.println(
+                    "spotline: a write to the standard output failed, so it is incomplete");
+            exitCode = ExitCode.ERROR.getNumber();
+        }
+        System.exit(exitCode);
     }
 
     /** Returns a parser for every command. */

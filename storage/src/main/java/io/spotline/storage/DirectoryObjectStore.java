@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves file URIs. An object is written to a temporary file, synced, and renamed or linked. */
@@ -100,7 +101,7 @@ final class DirectoryObjectStore implements ObjectStore {
 
     /** There are no multipart uploads; {@link #deletePrefix} removes temporary files. */
     @Override
-    public void abortUploads(String directoryUri) {}
+    public void abortUploads(String directoryUri, Predicate<String> uriFilter) {}
 
     @Override
     public void close() {}

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Uploads local files, several at a time. */
 public final class DirectoryUploader {
@@ -16,6 +17,7 @@ public final class DirectoryUploader {
      *
      * @param onUploaded receives each local file after its upload, on several threads at once
      * @return the local files
+     * @throws OutputConflictException if a file would change a committed output
      */
     public static List<ObjectInfo> uploadDirectory(
             ObjectStore store, Path source, String directoryUri, Consumer<ObjectInfo> onUploaded)
@@ -28,21 +30,39 @@ public final class DirectoryUploader {
                         : sourceUri.substring(0, sourceUri.lastIndexOf('/') + 1);
         List<ObjectInfo> files =
                 isDirectory ? store.listObjects(basePrefix) : List.of(store.headObject(sourceUri));
+        CommittedOutputs outputs = new CommittedOutputs(store);
+        Function<String, String> mapUri =
+                uri -> StorageUris.joinUri(directoryUri, uri.substring(basePrefix.length()));
         for (ObjectInfo file : files) {
             Globs.checkRegularFile(file);
+            if (StorageUris.getFileName(file.uri()).equals(OutputLayout.MANIFEST_NAME)) {
+                String outputUri = file.uri().substring(0, file.uri().lastIndexOf('/') + 1);
+                outputs.permitOutput(
+                        mapUri.apply(outputUri), OutputManifest.findManifest(store, outputUri));
+            }
         }
-        ParallelTransfers.transferAll(
-                files,
-                file -> {
-                    String relativePath = file.uri().substring(basePrefix.length());
-                    store.putFile(
-                            StorageUris.joinUri(directoryUri, relativePath),
-                            StorageUris.getPath(file.uri()));
-                    if (!store.headObject(file.uri()).equals(file)) {
-                        throw new ObjectChangedException(file.uri(), null);
-                    }
-                    onUploaded.accept(file);
-                });
+        for (ObjectInfo file : files) {
+            outputs.checkWritable(mapUri.apply(file.uri()));
+        }
+        // A marker states that its directory is complete, so it is uploaded last.
+        for (boolean uploadsMarkers : List.of(false, true)) {
+            ParallelTransfers.transferAll(
+                    files.stream()
+                            .filter(file -> isCompletionMarker(file) == uploadsMarkers)
+                            .toList(),
+                    file -> {
+                        store.putFile(mapUri.apply(file.uri()), StorageUris.getPath(file.uri()));
+                        if (!store.headObject(file.uri()).equals(file)) {
+                            throw new ObjectChangedException(file.uri(), null);
+                        }
+                        onUploaded.accept(file);
+                    });
+        }
         return files;
+    }
+
+    private static boolean isCompletionMarker(ObjectInfo file) {
+        return List.of(OutputLayout.MANIFEST_NAME, OutputExporter.SUCCESS_MARKER_NAME)
+                .contains(StorageUris.getFileName(file.uri()));
     }
 }

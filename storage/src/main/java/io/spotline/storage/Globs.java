@@ -3,10 +3,12 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -33,6 +35,8 @@ public final class Globs {
     // Files that may be data, and that the glob does not select unless they are in matches too.
     private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
     private final Map<String, Optional<OutputManifest>> manifestsByOutputUri = new HashMap<>();
+    // Objects in the directories of a committed output that its manifest does not list.
+    private final Set<String> unlistedUris = new HashSet<>();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
@@ -198,6 +202,12 @@ public final class Globs {
     private void addFile(String uri, ObjectInfo object) {
         switch (names.classifyFile(uri, object.length())) {
             case DATA -> {
+                if (unlistedUris.contains(uri)) {
+                    omissionCausesByUri.put(
+                            uri,
+                            "which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard");
+                    return;
+                }
                 matches.put(uri, object);
                 hasMatch = true;
             }
@@ -284,17 +294,24 @@ public final class Globs {
             return;
         }
         String pathPrefix = prefix.substring(Math.min(prefix.length(), outputUri.length()));
-        new OutputReader(store)
-                .pinFiles(outputUri, manifest.get(), pathPrefix)
-                .forEach(
-                        (path, object) -> {
-                            String uri = outputUri + path;
-                            int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
-                            if (slashIndex < 0) {
-                                listing.objects().put(uri, object);
-                            } else {
-                                listing.directoryUris().add(uri.substring(0, slashIndex + 1));
-                            }
-                        });
+        Map<String, ObjectInfo> filesByPath =
+                new OutputReader(store).pinFiles(outputUri, manifest.get(), pathPrefix);
+        for (String name : manifest.get().outputs()) {
+            String directoryUri = outputUri + name + "/";
+            listing.objects().tailMap(directoryUri).keySet().stream()
+                    .takeWhile(uri -> uri.startsWith(directoryUri))
+                    .filter(uri -> !filesByPath.containsKey(uri.substring(outputUri.length())))
+                    .forEach(unlistedUris::add);
+        }
+        filesByPath.forEach(
+                (path, object) -> {
+                    String uri = outputUri + path;
+                    int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
+                    if (slashIndex < 0) {
+                        listing.objects().put(uri, object);
+                    } else {
+                        listing.directoryUris().add(uri.substring(0, slashIndex + 1));
+                    }
+                });
     }
 }

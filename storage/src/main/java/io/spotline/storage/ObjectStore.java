@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,12 @@ public interface ObjectStore extends AutoCloseable {
     void deletePrefix(String directoryUri) throws IOException;
 
     /** Discards the unfinished multipart uploads under {@code directoryUri}. */
-    void abortUploads(String directoryUri) throws IOException;
+    default void abortUploads(String directoryUri) throws IOException {
+        abortUploads(directoryUri, _ -> true);
+    }
+
+    /** Like {@link #abortUploads(String)}, for the objects whose URIs pass {@code uriFilter}. */
+    void abortUploads(String directoryUri, Predicate<String> uriFilter) throws IOException;
 
     @Override
     void close();

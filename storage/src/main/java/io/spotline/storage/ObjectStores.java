@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates stores that serve both S3 and file URIs. The S3 client is created at its first use. */
@@ -82,8 +83,9 @@ public final class ObjectStores {
         }
 
         @Override
-        public void abortUploads(String directoryUri) throws IOException {
-            selectStore(directoryUri).abortUploads(directoryUri);
+        public void abortUploads(String directoryUri, Predicate<String> uriFilter)
+                throws IOException {
+            selectStore(directoryUri).abortUploads(directoryUri, uriFilter);
         }
 
         @Override

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -84,15 +86,17 @@ public final class OutputExporter {
     public Progress exportFiles() throws IOException {
         Map<String, ObjectInfo> sourcesByPath =
                 new OutputReader(store).pinFiles(outputUri, manifest, "");
-        Map<String, Long> lengthsByPath = claimDestination();
-        // An object appears whole or not at all, and only this export writes here.
+        Map<String, ObjectInfo> copiesByPath = claimDestination();
+        Set<OutputManifest.Entry> intactFiles = ConcurrentHashMap.newKeySet();
+        ParallelTransfers.transferFiles(
+                manifest.files(),
+                file -> {
+                    if (isIntactCopy(copiesByPath.get(file.path()), file)) {
+                        intactFiles.add(file);
+                    }
+                });
         List<OutputManifest.Entry> missingFiles =
-                manifest.files().stream()
-                        .filter(
-                                file ->
-                                        lengthsByPath.getOrDefault(file.path(), -1L)
-                                                != file.length())
-                        .toList();
+                manifest.files().stream().filter(file -> !intactFiles.contains(file)).toList();
         Progress start =
                 new Progress(
                         manifest.files().size() - missingFiles.size(),
@@ -102,19 +106,17 @@ public final class OutputExporter {
                                         .sum(),
                         0);
         if (!missingFiles.isEmpty()) {
-            if (lengthsByPath.containsKey(SUCCESS_MARKER_NAME)) {
+            if (copiesByPath.containsKey(SUCCESS_MARKER_NAME)) {
                 store.deleteObject(prefix + SUCCESS_MARKER_NAME);
             }
             progress.set(start);
             ParallelTransfers.transferFiles(
                     missingFiles,
-                    file ->
-                            copyFile(
-                                    Objects.requireNonNull(sourcesByPath.get(file.path())),
-                                    prefix + file.path()));
+                    file -> copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file));
         }
         // Those of a process that was killed.
-        store.abortUploads(prefix);
+        store.abortUploads(
+                prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
         if (!store.putIfAbsent(
                 prefix + OutputLayout.MANIFEST_NAME,
                 manifest.convertToPlainLayout().encodeJson())) {
@@ -124,12 +126,23 @@ public final class OutputExporter {
         return findProgress().orElse(start);
     }
 
-    private void copyFile(ObjectInfo source, String uri) throws IOException {
+    private boolean isIntactCopy(@Nullable ObjectInfo copy, OutputManifest.Entry file)
+            throws IOException {
+        try {
+            return copy != null && new OutputReader(store).hasContent(copy, file);
+        } catch (ObjectChangedException _) {
+            // Another process runs the same export.
+            return false;
+        }
+    }
+
+    private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {
+        String uri = prefix + file.path();
         try {
             store.copyObject(source, uri);
         } catch (StoreUnavailableException e) {
             // Another process may have finished the export, and aborted this upload.
-            if (store.findObject(uri).filter(copy -> copy.length() == source.length()).isEmpty()) {
+            if (!isIntactCopy(store.findObject(uri).orElse(null), file)) {
                 throw e;
             }
         }
@@ -137,8 +150,9 @@ public final class OutputExporter {
                 previous -> Objects.requireNonNull(previous).addCopy(source.length()));
     }
 
-    /** Returns the lengths of the destination's objects, by their paths. */
-    private Map<String, Long> claimDestination() throws IOException {
+    /** Returns the destination's objects, by their paths. */
+    private Map<String, ObjectInfo> claimDestination() throws IOException {
+        new CommittedOutputs(store).checkWritable(prefix + CLAIM_NAME);
         // The S3 console represents an empty directory as an object named like the prefix.
         boolean isEmpty =
                 store.listPage(prefix, true, null).objects().stream()
@@ -166,6 +180,6 @@ public final class OutputExporter {
                 .collect(
                         Collectors.toMap(
                                 object -> object.uri().substring(prefix.length()),
-                                ObjectInfo::length));
+                                object -> object));
     }
 }

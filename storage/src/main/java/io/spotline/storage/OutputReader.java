@@ -65,7 +65,7 @@ public final class OutputReader {
     /** Like {@link #downloadOutput}, for the files of {@code manifest}. */
     public void downloadFiles(String outputUri, OutputManifest manifest, Path directory)
             throws IOException {
-        Path target = StagingDirectory.resolveTarget(directory.toAbsolutePath().normalize());
+        Path target = StagingDirectory.resolveTarget(StorageUris.normalizePath(directory));
         if (LocalFiles.hasContent(target)) {
             throw new OutputConflictException(
                     StorageUris.formatFileUri(directory), "it is not an empty directory");
@@ -117,13 +117,23 @@ public final class OutputReader {
         return objectsByPath;
     }
 
-    private void downloadPart(ObjectInfo object, OutputManifest.Entry entry, Path file)
+    /** Reads {@code object}, and returns whether it has the length and digest of {@code entry}. */
+    boolean hasContent(ObjectInfo object, OutputManifest.Entry entry) throws IOException {
+        return object.length() == entry.length()
+                && copyAndDigest(object, entry, OutputStream.nullOutputStream())
+                        .equals(formatDigest(entry));
+    }
+
+    private static String formatDigest(OutputManifest.Entry entry) {
+        return entry.xxh3() == null ? "crc32c=" + entry.crc32c() : "xxh3=" + entry.xxh3();
+    }
+
+    private String copyAndDigest(ObjectInfo object, OutputManifest.Entry entry, OutputStream output)
             throws IOException {
         CRC32C crc = new CRC32C();
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         byte[] buffer = new byte[BUFFER_BYTES];
-        try (InputStream input = store.openObject(object, 0);
-                OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+        try (InputStream input = store.openObject(object, 0)) {
             for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
                 if (entry.xxh3() == null) {
                     crc.update(buffer, 0, byteCount);
@@ -133,12 +143,18 @@ public final class OutputReader {
                 output.write(buffer, 0, byteCount);
             }
         }
-        String digest =
-                entry.xxh3() == null
-                        ? "crc32c=" + HexFormat.of().toHexDigits((int) crc.getValue())
-                        : "xxh3=" + HexFormat.of().toHexDigits(hash.getAsLong());
-        String expectedDigest =
-                entry.xxh3() == null ? "crc32c=" + entry.crc32c() : "xxh3=" + entry.xxh3();
+        return entry.xxh3() == null
+                ? "crc32c=" + HexFormat.of().toHexDigits((int) crc.getValue())
+                : "xxh3=" + HexFormat.of().toHexDigits(hash.getAsLong());
+    }
+
+    private void downloadPart(ObjectInfo object, OutputManifest.Entry entry, Path file)
+            throws IOException {
+        String digest;
+        try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+            digest = copyAndDigest(object, entry, output);
+        }
+        String expectedDigest = formatDigest(entry);
         if (!digest.equals(expectedDigest)) {
             throw new StorageException(
                     object.uri(),

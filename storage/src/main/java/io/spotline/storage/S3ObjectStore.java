@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -235,7 +236,7 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void abortUploads(String directoryUri) throws IOException {
+    public void abortUploads(String directoryUri, Predicate<String> uriFilter) throws IOException {
         String bucket = StorageUris.getBucket(directoryUri);
         var requestBuilder =
                 ListMultipartUploadsRequest.builder()
@@ -249,6 +250,9 @@ final class S3ObjectStore implements ObjectStore {
                         requests.sendWithRetries(
                                 directoryUri, _ -> client.listMultipartUploads(request));
                 for (MultipartUpload upload : page.uploads()) {
+                    if (!uriFilter.test("s3://" + bucket + "/" + upload.key())) {
+                        continue;
+                    }
                     requests.sendWithRetries(
                             directoryUri,
                             _ -> uploader.sendAbort(bucket, upload.key(), upload.uploadId()));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +67,8 @@ final class ShardedObjectStore extends RoutingObjectStore {
     }
 
     @Override
-    public void abortUploads(String directoryUri) throws IOException {
-        ParallelTransfers.transferAll(shards, shard -> shard.abortUploads(directoryUri));
+    public void abortUploads(String directoryUri, Predicate<String> uriFilter) throws IOException {
+        ParallelTransfers.transferAll(shards, shard -> shard.abortUploads(directoryUri, uriFilter));
     }
 
     @Override

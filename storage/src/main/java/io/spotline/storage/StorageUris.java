@@ -1,7 +1,11 @@
 package io.spotline.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -19,6 +23,9 @@ public final class StorageUris {
     private static final String FILE_SCHEME = "file://";
     private static final Pattern ANY_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*://");
     private static final Pattern BUCKET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+    private static final Pattern LAST_PARENT_SEGMENT =
+            Pattern.compile("((?:.*/)?\\.\\.)((?:/.*)?)", Pattern.DOTALL);
 
     private StorageUris() {}
 
@@ -41,6 +48,19 @@ public final class StorageUris {
 
     /** Like {@link #resolveUri} for a glob; wildcards in {@code workingDirectory} are escaped. */
     public static String resolveGlob(String text, Path workingDirectory) {
+        Matcher parts = LAST_PARENT_SEGMENT.matcher(text);
+        if (!isS3Uri(text) && parts.matches()) {
+            GlobPattern prefix = GlobPattern.compileGlob(parts.group(1));
+            if (!prefix.isLiteral()
+                    || !GlobPattern.expandBraces(text).getFirst().startsWith(parts.group(1))) {
+                throw new IllegalArgumentException(
+                        "glob=" + text + " has '..' after a wildcard or a brace");
+            }
+            return resolveUri(
+                    escapeGlob(resolveUri(prefix.literalPrefix(), workingDirectory))
+                            + parts.group(2),
+                    workingDirectory);
+        }
         String directory = workingDirectory.toAbsolutePath().toString();
         return resolveUri(text, Path.of(escapeGlob(directory)));
     }
@@ -51,7 +71,25 @@ public final class StorageUris {
     }
 
     public static String formatFileUri(Path path) {
-        return FILE_SCHEME + path.toAbsolutePath().normalize();
+        return FILE_SCHEME + normalizePath(path);
+    }
+
+    /**
+     * Returns an absolute path. As in the kernel, {@code LINK/..} is the parent of LINK's target.
+     */
+    static Path normalizePath(Path path) {
+        Path normalized = Path.of("/");
+        for (Path name : path.toAbsolutePath()) {
+            if (name.toString().equals("..") && Files.isSymbolicLink(normalized)) {
+                try {
+                    normalized = normalized.toRealPath();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+            normalized = normalized.resolve(name).normalize();
+        }
+        return normalized;
     }
 
     /** Joins with exactly one slash. */

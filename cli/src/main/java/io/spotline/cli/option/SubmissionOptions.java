@@ -6,7 +6,9 @@ import io.spotline.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -31,8 +33,9 @@ public final class SubmissionOptions {
             description = "A directory or s3://bucket/prefix that holds no output yet.")
     private String output = "";
 
+    // Not a Map, because picocli interprets quotes when it splits an entry.
     @Option(names = "--arg", paramLabel = "KEY=VALUE", description = "An argument of the job.")
-    private Map<String, String> arguments = new LinkedHashMap<>();
+    private List<String> arguments = new ArrayList<>();
 
     @Option(names = "--name", description = "The job's name. Default: the class name.")
     private @Nullable String name;
@@ -75,7 +78,15 @@ public final class SubmissionOptions {
 
     /** Plans the job, whose definition loads its files from {@code store}. */
     public JobSubmission planJob(ObjectStore store) throws IOException {
-        Map<String, String> allArguments = new LinkedHashMap<>(arguments);
+        Map<String, String> allArguments = new LinkedHashMap<>();
+        for (String argument : arguments) {
+            String[] keyAndValue = argument.split("=", 2);
+            if (keyAndValue.length < 2) {
+                throw new IllegalArgumentException(
+                        "--arg " + argument + " must have the form KEY=VALUE");
+            }
+            allArguments.put(keyAndValue[0], keyAndValue[1]);
+        }
         if (input != null && allArguments.put("input", input) != null) {
             throw new IllegalArgumentException("--input and --arg input=... exclude each other");
         }

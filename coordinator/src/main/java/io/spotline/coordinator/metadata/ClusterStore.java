@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,8 +161,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void abortUploads(String directoryUri) throws IOException {
-        store.abortUploads(directoryUri);
+    public void abortUploads(String directoryUri, Predicate<String> uriFilter) throws IOException {
+        store.abortUploads(directoryUri, uriFilter);
     }
 
     @Override

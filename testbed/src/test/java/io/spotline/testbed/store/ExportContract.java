@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spotline.storage.DirectoryUploader;
 import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
@@ -14,6 +15,7 @@ import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +94,43 @@ interface ExportContract extends AssembledFilesContract {
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "plain", directory);
         assertThat(directory.resolve("counts/part-00001.tsv"))
                 .hasContent(StoreFixtures.formatPart(1, 1));
+    }
+
+    @Test
+    default void replacesADamagedCopyOfEqualLength() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        String uri = getBaseUri() + "plain/counts/part-00001.tsv";
+        byte[] expected = getStore().readBytes(uri);
+        getStore().putBytes(uri, new byte[expected.length]);
+
+        exportOutput("out", "plain");
+
+        assertThat(getStore().readBytes(uri)).isEqualTo(expected);
+    }
+
+    @Test
+    default void refusesWritesIntoACommittedOutput(@TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        commitOutput("other", 2);
+        Path file = Files.writeString(directory.resolve("part-00009.tsv"), "row");
+
+        assertThatThrownBy(() -> exportOutput("other", "out/counts"))
+                .isInstanceOf(OutputConflictException.class);
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), file, getBaseUri() + "out/counts", _ -> {}))
+                .isInstanceOf(OutputConflictException.class);
+    }
+
+    @Test
+    default void refusesAGlobOnAnObjectThatTheManifestLacks() throws IOException {
+        commitOutput("out", 1);
+        getStore().putBytes(getBaseUri() + "out/counts/part-00009.tsv", new byte[1]);
+
+        assertThatThrownBy(() -> Globs.expandGlob(getStore(), getBaseUri() + "out/counts/part-*"))
+                .hasMessageContaining("manifest does not list it");
     }
 
     @Test

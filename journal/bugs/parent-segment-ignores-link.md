@@ -1,0 +1,7 @@
+# `LINK/../x` named another directory
+
+Found by an independent tester (a model). A job and `put` read unrelated files.
+
+- **Cause:** `Path.normalize` removes `..` from the text.
+- **Fix:** `StorageUris.normalizePath` resolves a link before `..`. A glob with `..` after a wildcard is refused.
+- **Test:** `LocalGlobTest.resolvesALinkBeforeAParentSegment`.

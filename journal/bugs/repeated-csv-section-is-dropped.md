@@ -1,0 +1,10 @@
+# withSection drops the rows of a second [Data] section, as in concatenated sample sheets.
+
+- Severity: lost data (minor)
+- Promise: I1, I8
+- Trigger: `readCsv("input/*", Row.class, CsvOptions.DEFAULT.withSection("Data"))` on `{'a.csv': b'[Data]\nsample,group\nS1,tumor\n[Data]\nsample,group\nS2,normal\n'}`. No fault.
+- What happened: `FAIL: completed with lines=['Row[sample=S1, group=tumor]'], expected ['Row[sample=S1, group=tumor]', 'Row[sample=S2, group=normal]']`
+- Cause (from reading): CsvFormat.java:137 stops at the next section title and never checks the rest for a repeated one. A quoted first value "[blank]" with otherwise empty cells also ends the table (:126; seen once).
+- Runs: 2 of 2 fail at 059e595. The control, `{'a.csv': b'[Data]\nsample,group\nS1,tumor\n', 'b.csv': b'[Data]\nsample,group\nS2,normal\n'}`, passes (1 of 1).
+
+Found by an independent tester (a model) of the clients. Open: no fix has been tried.

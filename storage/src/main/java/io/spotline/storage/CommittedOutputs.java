@@ -1,0 +1,60 @@
+package io.spotline.storage;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Keeps uploads and exports out of committed outputs. Reads each directory's manifest once. */
+final class CommittedOutputs {
+    private final ObjectStore store;
+    private final Map<String, Optional<OutputManifest>> manifestsByUri = new HashMap<>();
+
+    CommittedOutputs(ObjectStore store) {
+        this.store = store;
+    }
+
+    /**
+     * Permits writes to {@code outputUri} if it holds {@code manifest}, so an upload can repeat.
+     */
+    void permitOutput(String outputUri, Optional<OutputManifest> manifest) throws IOException {
+        if (findManifest(outputUri).equals(manifest)) {
+            manifestsByUri.put(outputUri, Optional.empty());
+        }
+    }
+
+    /** Throws {@link OutputConflictException} if writing {@code uri} would change an output. */
+    void checkWritable(String uri) throws IOException {
+        for (int index = uri.indexOf('/', uri.indexOf("//") + 2);
+                index >= 0;
+                index = uri.indexOf('/', index + 1)) {
+            String outputUri = uri.substring(0, index + 1);
+            String path = uri.substring(index + 1);
+            OutputManifest manifest = findManifest(outputUri).orElse(null);
+            if (manifest != null
+                    && (path.equals(OutputLayout.MANIFEST_NAME)
+                            || path.startsWith(OutputLayout.S3_ATTEMPTS_DIRECTORY + "/")
+                            || manifest.outputs().stream()
+                                    .anyMatch(name -> path.startsWith(name + "/")))) {
+                throw new OutputConflictException(
+                        outputUri,
+                        "it holds the committed output of job %s, which writing %s would change"
+                                .formatted(manifest.jobId(), path));
+            }
+        }
+    }
+
+    private Optional<OutputManifest> findManifest(String outputUri) throws IOException {
+        Optional<OutputManifest> manifest = manifestsByUri.get(outputUri);
+        if (manifest == null) {
+            try {
+                manifest = OutputManifest.findManifest(store, outputUri);
+            } catch (StoreAccessDeniedException _) {
+                // Credentials can be limited to a prefix below this directory.
+                manifest = Optional.empty();
+            }
+            manifestsByUri.put(outputUri, manifest);
+        }
+        return manifest;
+    }
+}

@@ -1,0 +1,64 @@
+package io.spotline.testbed.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.storage.Globs;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class LocalGlobTest {
+    @TempDir private Path directory;
+
+    private String createFile(String path) throws IOException {
+        Path file = directory.resolve(path);
+        Files.createDirectories(file.getParent());
+        return StorageUris.formatFileUri(Files.writeString(file, "row").toRealPath());
+    }
+
+    private List<String> expandGlob(String glob) throws IOException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            return Globs.expandGlob(store, StorageUris.resolveGlob(glob, directory)).stream()
+                    .map(ObjectInfo::uri)
+                    .toList();
+        }
+    }
+
+    @Test
+    void resolvesALinkBeforeAParentSegment() throws IOException {
+        String expected = createFile("run/reads/a.txt");
+        createFile("run/results/b.txt");
+        createFile("reads/a.txt");
+        Files.createSymbolicLink(directory.resolve("latest"), Path.of("run/results"));
+
+        assertThat(expandGlob("latest/../reads/*.txt")).containsExactly(expected);
+    }
+
+    @Test
+    @ExpectedToFail("The trailing slash is removed.")
+    void selectsOnlyDirectoriesWithATrailingSlash() throws IOException {
+        createFile("a/a.txt");
+        createFile("b.txt");
+
+        assertThat(expandGlob("*/")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("The glob silently reads incomplete input.")
+    void refusesADanglingDirectoryLink() throws Exception {
+        createFile("a/a.txt");
+        Files.createSymbolicLink(directory.resolve("b"), Path.of("absent"));
+
+        assertThatThrownBy(() -> expandGlob("*/a.txt"))
+                .isInstanceOfAny(IOException.class, IllegalArgumentException.class);
+    }
+}
