@@ -71,6 +71,14 @@ public final class LineReader implements Closeable {
         }
     }
 
+    /**
+     * Like {@link #open}, for a whole stream whose first line is like any other: no signature is
+     * recognized, and a leading U+FEFF is kept.
+     */
+    public static LineReader openVerbatim(FileSplit split) throws IOException {
+        return new LineReader(split.getWholeFile());
+    }
+
     /** Advances to the next line if it belongs to the split, and returns whether it did. */
     public boolean readLine() throws IOException {
         // Buffering the line's first byte guarantees that splitLength is known if it matters.

@@ -52,12 +52,9 @@ public interface Pipeline {
     /** Reads one record per line of UTF-8 text, without the line terminator. */
     Dataset<String> readText(String glob);
 
-    /**
-     * Reads tab-separated lines without a header; columns map to components by position. Quotes are
-     * ordinary text, as {@link Dataset#writeTsv(String)} writes them.
-     */
+    /** Reads tab-separated lines without a header; columns map to components by position. */
     default <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
-        return readTsv(glob, type, TsvOptions.DEFAULT.withLiteralQuotes());
+        return readTsv(glob, type, TsvOptions.DEFAULT);
     }
 
     <T extends Record> Dataset<T> readTsv(String glob, Class<T> type, TsvOptions options);

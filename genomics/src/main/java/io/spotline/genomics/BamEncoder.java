@@ -104,7 +104,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             throw new MalformedRecordException(
                     "readName must have 1 to " + MAX_NAME_LENGTH + " printable ASCII characters");
         }
-        int baseCount = isAbsent(record.bases()) ? 0 : record.bases().length;
+        int baseCount = record.countBases();
         parseCigar(record.cigar());
         boolean isMapped = (record.flags() & UNMAPPED_FLAG) == 0;
         if (isMapped
@@ -235,7 +235,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         ByteBuffer target = buffer.reserveBytes(baseCount);
         byte[] scores = target.array();
         int offset = target.position();
-        if (isAbsent(qualities)) {
+        if (qualities.length == 0
+                || (baseCount != 1 && qualities.length == 1 && qualities[0] == '*')) {
             Arrays.fill(scores, offset, offset + baseCount, (byte) 0xFF);
         } else if (qualities.length != baseCount
                 || ByteArrays.findByteOutside(qualities, 0, baseCount, '!', '~') < baseCount) {
@@ -249,10 +250,6 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         target.position(offset + baseCount);
     }
 
-    private static boolean isAbsent(byte[] column) {
-        return column.length == 0 || (column.length == 1 && column[0] == '*');
-    }
-
     private static int checkRange(String name, int value, int maxValue) {
         if (value < 0 || value > maxValue) {
             throw new MalformedRecordException(
@@ -261,7 +258,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         return value;
     }
 
-    /** As the specification requires, case is dropped, and any other character becomes N. */
+    /** As in htslib, case is dropped, U becomes T, and any other character becomes N. */
     private static byte[] createBaseCodes() {
         String bases = "=ACMGRSVTWYHKDBN";
         byte[] codes = new byte[256];
@@ -270,6 +267,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             codes[bases.charAt(code)] = code;
             codes[Character.toLowerCase(bases.charAt(code))] = code;
         }
+        codes['U'] = codes['T'];
+        codes['u'] = codes['T'];
         return codes;
     }
 }

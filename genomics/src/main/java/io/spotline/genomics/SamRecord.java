@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One alignment, with the values of its SAM line: positions are one-based, and {@code *}, {@code =}
  * and 0 keep their meanings.
  *
+ * @param qualities empty for a read of one base without qualities, where {@code *} is quality 9
  * @param tags the optional columns, tab-separated; empty without any
  */
 public record SamRecord(
@@ -38,6 +39,15 @@ public record SamRecord(
             start = end + 1;
         }
         return null;
+    }
+
+    /** Returns the number of bases, which is 0 if {@link #bases} is {@code *}. */
+    public int countBases() {
+        return bases.length == 1 && bases[0] == '*' ? 0 : bases.length;
+    }
+
+    static byte[] createAbsentQualities(int baseCount) {
+        return baseCount == 1 ? new byte[0] : new byte[] {'*'};
     }
 
     public SamRecord withTags(String newTags) {
@@ -86,7 +96,7 @@ public record SamRecord(
                 + '\t'
                 + new String(bases, US_ASCII)
                 + '\t'
-                + new String(qualities, US_ASCII)
+                + (qualities.length == 0 ? "*" : new String(qualities, US_ASCII))
                 + (tags.isEmpty() ? "" : '\t' + tags);
     }
 }

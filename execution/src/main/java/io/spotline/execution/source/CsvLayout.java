@@ -11,13 +11,14 @@ import io.spotline.api.MalformedRecordException;
 record CsvLayout(CsvOptions options, int columnCount) {
     boolean skipsRow(CsvRows row) {
         return (row.countFilledFields() == 0
-                        && (skipsEmptyRows() || (row.getFieldCount() == 1 && !row.containsQuote())))
+                        && (skipsEmptyRows() || row.getFieldCount() == 1)
+                        && (options.section().isPresent() || !row.containsQuote()))
                 || (row.getFieldCount() != columnCount && row.isBlank());
     }
 
     /**
-     * Spreadsheets save an empty row as separators alone. With a null marker, it is a record of
-     * empty strings, except as the padding between sections.
+     * Spreadsheets save an empty row as separators alone, without quotes. With a null marker, it is
+     * a record of empty strings, except as the padding between sections.
      */
     private boolean skipsEmptyRows() {
         return options.hasHeader()

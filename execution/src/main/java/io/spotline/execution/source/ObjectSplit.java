@@ -6,6 +6,7 @@ import io.spotline.api.SplitInputStream;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +17,15 @@ record ObjectSplit(
         @Nullable InputSplit firstObject,
         TrackingOpener opener,
         long memoryBudgetBytes,
-        @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler)
+        @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
+        List<InputSplit> laterObjects)
         implements FileSplit {
     ObjectSplit(
             InputSplit split,
             @Nullable InputSplit firstObject,
             TrackingOpener opener,
             long memoryBudgetBytes) {
-        this(split, firstObject, opener, memoryBudgetBytes, null);
+        this(split, firstObject, opener, memoryBudgetBytes, null, List.of());
     }
 
     @Override
@@ -71,6 +73,22 @@ record ObjectSplit(
         }
         // Without a memory budget, reading the header of a gzip file does not inflate all of it.
         return Optional.of(new ObjectSplit(firstObject, null, opener, /* memoryBudgetBytes= */ 0));
+    }
+
+    @Override
+    public List<FileSplit> listLaterFiles() {
+        if (!isFirst() || firstObject == null || findFirstFile().isPresent()) {
+            return List.of();
+        }
+        return laterObjects.stream()
+                .<FileSplit>map(
+                        object ->
+                                new ObjectSplit(
+                                        extendToWholeObject(object),
+                                        null,
+                                        opener,
+                                        /* memoryBudgetBytes= */ 0))
+                .toList();
     }
 
     /**
