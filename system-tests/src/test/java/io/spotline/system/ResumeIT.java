@@ -240,8 +240,7 @@ class ResumeIT {
     }
 
     @Test
-    void changedArgumentRerunsAStageThatUsesALibraryUnlessTheUserNamesTheAffectedStages()
-            throws Exception {
+    void changedArgumentRerunsAStageThatUsesALibraryAlthoughRerunOmitsIt() throws Exception {
         Path jar = fixture.buildFixedJar();
         JobReport previous = completeRetainedJob(jar);
 
@@ -258,7 +257,7 @@ class ResumeIT {
                                                 "format"),
                                         "hash")
                                 .getReused())
-                .isTrue();
+                .isFalse();
     }
 
     @Test
@@ -304,11 +303,24 @@ class ResumeIT {
     }
 
     @Test
-    void changedLibraryFailsTheSample() throws Exception {
-        job.writeFile("slow", "");
+    void changedLibraryRunsAgainAlthoughRerunOmitsIt() throws Exception {
         JobReport previous = completeRetainedJob(fixture.buildFixedJar());
-        Files.delete(job.directory.resolve("slow"));
         Path jar = job.buildJar(ResumableJob.BUG, ResumableJob.FIX, "return 0;", "return 4;");
+
+        checkRerun(resumeChangedJob(previous, jar, Map.of(), "format"), "hash", "a library");
+    }
+
+    @Test
+    void changedFileThatAFunctionReadsFailsTheSample() throws Exception {
+        job.writeFile("slow", "");
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "31 * number",
+                        "31 * number + (Files.exists(Path.of(directory, \"slow\")) ? 0 : 4)");
+        JobReport previous = completeRetainedJob(jar);
+        Files.delete(job.directory.resolve("slow"));
 
         checkStaleReuse(previous, jar, "hash", "gave other records");
     }
