@@ -116,9 +116,6 @@ public final class Copiers {
     private record ListCopier(UnaryOperator<Object> elementCopier) {
         @SuppressWarnings("UnusedMethod") // Called through a method handle.
         List<Object> copyList(List<Object> elements) {
-            if (!ListClasses.isReplaceable(elements)) {
-                return elements;
-            }
             List<Object> copy = new ArrayList<>(elements);
             copy.replaceAll(elementCopier);
             return copy;

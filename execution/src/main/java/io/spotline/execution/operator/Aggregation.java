@@ -57,13 +57,13 @@ public final class Aggregation<K, T, P, R> {
                 () -> Copiers.getCopier(accumulatorType),
                 () -> Codecs.getCodec(accumulatorType),
                 createAccumulator,
-                new Fold.Merge<>(merge),
+                createCopyingMerge(accumulatorType, merge),
                 createResult);
     }
 
     public static <K, T> Aggregation<K, T, T, T> defineReduce(
             KeyDefinition<K, T> key, BinaryOperator<T> merge) {
-        return defineRecordFold(key, new Fold.Merge<>(merge));
+        return defineRecordFold(key, createCopyingMerge(key.recordType(), merge));
     }
 
     public static <K, T> Aggregation<K, T, T, T> defineTop(
@@ -112,6 +112,18 @@ public final class Aggregation<K, T, P, R> {
             BinaryOperator<Object> merge) {
         return new Aggregation<>(
                 key, () -> retainRecord, () -> codec, null, new Fold.Merge<>(merge), null);
+    }
+
+    /** The fold retains the result of {@code merge}, which may reuse its arrays and lists. */
+    @SuppressWarnings("ReferenceEquality") // The fold already owns the arguments.
+    private static <P> Fold<P, P> createCopyingMerge(Class<P> type, BinaryOperator<P> merge) {
+        return new Fold.Merge<>(
+                (left, right) -> {
+                    P result = merge.apply(left, right);
+                    return result == left || result == right
+                            ? result
+                            : Copiers.getCopier(type).apply(result);
+                });
     }
 
     private static <K, T> Aggregation<K, T, T, T> defineRecordFold(

@@ -21,7 +21,7 @@ public final class SpillFile implements Closeable {
     private final TaskContext context;
     private final Path file;
     private final FileChannel channel;
-    private final Arena arena = Arena.ofConfined();
+    private final Arena arena = Arena.ofShared(); // A function's own threads can spill too.
     private final List<Long> runEndOffsets = new ArrayList<>();
     private @Nullable BlockWriter writer;
     private MemorySegment content = MemorySegment.NULL;

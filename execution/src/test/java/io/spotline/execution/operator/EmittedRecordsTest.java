@@ -13,6 +13,7 @@ import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.PartitionProcessor;
 import io.spotline.api.Pipeline;
+import io.spotline.execution.TestJobs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,86 @@ class EmittedRecordsTest {
 
     private static String formatSample(Sample sample) {
         return sample.values[0] + "/" + sample.parts.getFirst()[0] + "/" + sample.parts.size();
+    }
+
+    @Test
+    void copiesAReusedListThatOverridesToString() throws Exception {
+        Job job =
+                pipeline ->
+                        pipeline.range(1)
+                                .flatMap(Sample.class, (_, output) -> emitThroughOneList(output))
+                                .keyByLong(Sample::key)
+                                .reduceByKey((left, _) -> left)
+                                .map(String.class, row -> row.key + " " + row.parts.get(0)[0])
+                                .writeTsv("rows");
+
+        assertThat(runJob(job, LARGE_BUDGET).getLines("rows"))
+                .containsExactlyInAnyOrder("0 0", "1 1", "2 2");
+    }
+
+    private static void emitThroughOneList(Emitter<Sample> output) {
+        List<int[]> parts =
+                new ArrayList<>() {
+                    @Override
+                    public String toString() {
+                        return "parts";
+                    }
+                };
+        for (int key = 0; key < 3; key++) {
+            parts.clear();
+            parts.add(new int[] {key});
+            output.emit(new Sample(key, new long[0], parts));
+        }
+    }
+
+    @Test
+    void copiesAReusedResultOfAMergeFunction() throws Exception {
+        ThreadLocal<long[]> buffer = ThreadLocal.withInitial(() -> new long[1]);
+        BinaryOperator<long[]> addInBuffer =
+                (left, right) -> {
+                    long[] sum = buffer.get();
+                    sum[0] = right[0];
+                    sum[0] += left[0];
+                    return sum;
+                };
+        Job job =
+                pipeline -> {
+                    Dataset<Long> numbers = OperatorFixtures.createNumbers(pipeline, 90, 3);
+                    numbers.keyByLong(number -> number % 3)
+                            .aggregateByKey(
+                                    long[].class,
+                                    number -> new long[] {number},
+                                    addInBuffer,
+                                    Long.class,
+                                    (_, sum) -> sum[0])
+                            .writeTsv("sums");
+                };
+
+        assertThat(runJob(job, LARGE_BUDGET).getLines("sums"))
+                .containsExactlyInAnyOrder("1305", "1335", "1365");
+    }
+
+    @Test
+    void spillsRowsThatOtherThreadsEmit() throws Exception {
+        Job job =
+                pipeline ->
+                        pipeline.range(1)
+                                .flatMap(
+                                        Long.class,
+                                        (_, output) ->
+                                                CompletableFuture.runAsync(
+                                                                () ->
+                                                                        emitConcurrently(
+                                                                                output::emit))
+                                                        .join())
+                                .keyByLong(number -> number)
+                                .groupByKey(Long.class, (key, _, output) -> output.emit(key))
+                                .writeTsv("rows");
+
+        TestJobs.Result result = runJob(job, TestJobs.TINY_BUDGET);
+
+        assertThat(result.getSpilledBytes()).isPositive();
+        assertThat(result.getLines("rows")).hasSize(ROW_COUNT);
     }
 
     @Test
