@@ -1,8 +1,11 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -111,7 +114,7 @@ public final class OutputPublisher {
                         .forEach(uris::remove);
             }
         }
-        store.deleteObjects(uris);
+        deleteUnlistedObjects(outputUri, uris);
     }
 
     /**
@@ -125,7 +128,11 @@ public final class OutputPublisher {
             return;
         }
         store.abortUploads(attemptsUri);
-        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        deleteUnlistedObjects(outputUri, new HashSet<>(listLengths(attemptsUri).keySet()));
+    }
+
+    /** Deletes those of {@code uris} that the output's present manifest does not list. */
+    private void deleteUnlistedObjects(String outputUri, Set<String> uris) throws IOException {
         OutputManifest.findManifest(store, outputUri)
                 .ifPresent(manifest -> uris.removeAll(listPartUris(outputUri, manifest)));
         store.deleteObjects(uris);
@@ -142,6 +149,10 @@ public final class OutputPublisher {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest parts = OutputManifest.createManifest(commit, outputUri);
+        // The order matters: another leader can publish between the two checks.
+        if (isOutputPresent(outputUri) && !isPublished(outputUri, parts)) {
+            throw new OutputConflictException(outputUri, "it holds objects of another writer");
+        }
         OutputManifest manifest;
         while (true) {
             try {
@@ -174,7 +185,9 @@ public final class OutputPublisher {
                 return;
             }
             Optional<ObjectInfo> version = store.findObject(manifestUri);
-            if (version.isPresent() && isPublished(outputUri, manifest)) {
+            if (version.isPresent()
+                    && OutputManifest.findManifest(store, outputUri)
+                            .equals(Optional.of(manifest))) {
                 store.deleteVersion(version.get());
             }
             throw e;
@@ -218,7 +231,8 @@ public final class OutputPublisher {
                 OutputManifest manifest = FileLists.expandLists(store, parts, attemptsUri);
                 checkParts(commit, manifest, attemptsUri);
                 // Links, not renames: the attempts stay complete for a concurrent or later leader.
-                try (var staging = new StagingDirectory(attemptsDirectory, manifest)) {
+                try (var staging =
+                        new StagingDirectory(attemptsDirectory, manifest, outputDirectory)) {
                     for (OutputManifest.Entry file : manifest.files()) {
                         Files.createLink(
                                 staging.resolveFile(file),
@@ -241,10 +255,13 @@ public final class OutputPublisher {
         return outputDirectory;
     }
 
-    /** Returns false if there is no manifest, and throws if there is one of another commit. */
+    /**
+     * Returns false if there is no manifest, and throws if there is one of another job. A job that
+     * runs again after the restore of a backup finds its own first commit, which stands.
+     */
     private boolean isPublished(String outputUri, OutputManifest expected) throws IOException {
         Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
-        if (manifest.isPresent() && !manifest.get().commitId().equals(expected.commitId())) {
+        if (manifest.isPresent() && !manifest.get().jobId().equals(expected.jobId())) {
             throw new OutputConflictException(
                     outputUri,
                     "it holds commit "
@@ -289,6 +306,16 @@ public final class OutputPublisher {
                             + ancestor
                             + " is not a writable directory",
                     null);
+        }
+        for (Path name : ancestor.relativize(directory)) {
+            try {
+                Files.readAttributes(ancestor.resolve(name), BasicFileAttributes.class);
+            } catch (NoSuchFileException _) {
+                // The file system accepts the name.
+            } catch (FileSystemException e) {
+                throw new StorageException(
+                        outputUri, "cannot create output " + outputUri + ": " + e.getReason(), e);
+            }
         }
         if (Files.exists(directory)
                 && !Files.getFileStore(directory).equals(Files.getFileStore(ancestor))) {

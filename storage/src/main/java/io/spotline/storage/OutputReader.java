@@ -71,7 +71,7 @@ public final class OutputReader {
                     StorageUris.formatFileUri(directory), "it is not an empty directory");
         }
         Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest, "");
-        try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest)) {
+        try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest, target)) {
             ParallelTransfers.transferFiles(
                     manifest.files(),
                     file ->

@@ -2,6 +2,7 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,15 +19,21 @@ import java.util.UUID;
  */
 final class StagingDirectory implements AutoCloseable {
     private static final String NAME_PREFIX = ".staging-";
+    private static final int MODE_BITS = 07777;
+    private static final int OWNER_BITS = 0700;
+    private static final int GROUP_BITS = 02070;
 
     private final Path root;
     private final OutputManifest manifest;
     private final Set<Path> directories = new LinkedHashSet<>();
 
-    StagingDirectory(Path parentDirectory, OutputManifest manifest) throws IOException {
+    /** Takes the group and mode of {@code outputDirectory}, if that exists. */
+    StagingDirectory(Path parentDirectory, OutputManifest manifest, Path outputDirectory)
+            throws IOException {
         this.manifest = manifest;
         LocalFiles.createDirectories(parentDirectory);
         root = Files.createDirectory(parentDirectory.resolve(NAME_PREFIX + UUID.randomUUID()));
+        copyPermissions(outputDirectory, root);
         directories.add(root);
         Set<String> relativePaths = new LinkedHashSet<>(manifest.outputs());
         manifest.files().forEach(file -> relativePaths.add(FileLists.getDirectory(file.path())));
@@ -38,6 +45,28 @@ final class StagingDirectory implements AutoCloseable {
                     Files.createDirectory(directory);
                 }
             }
+        }
+    }
+
+    /**
+     * Gives {@code target} the group and mode of the directory {@code source}, if that exists, with
+     * full access for its owner. If this user cannot assign that group, the group gets no access.
+     */
+    static void copyPermissions(Path source, Path target) throws IOException {
+        if (!Files.isDirectory(source)) {
+            return;
+        }
+        int mode = ((int) Files.getAttribute(source, "unix:mode") & MODE_BITS) | OWNER_BITS;
+        Object groupId = Files.getAttribute(source, "unix:gid");
+        try {
+            if (!groupId.equals(Files.getAttribute(target, "unix:gid"))) {
+                Files.setAttribute(target, "unix:gid", groupId);
+            }
+        } catch (FileSystemException _) {
+            mode &= ~GROUP_BITS;
+        }
+        if (((int) Files.getAttribute(target, "unix:mode") & MODE_BITS) != mode) {
+            Files.setAttribute(target, "unix:mode", mode);
         }
     }
 

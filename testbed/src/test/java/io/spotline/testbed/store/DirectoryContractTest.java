@@ -14,6 +14,8 @@ import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.OutputReader;
+import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
 import io.spotline.testsupport.Conditions;
 import java.io.IOException;
@@ -115,6 +117,29 @@ class DirectoryContractTest extends ObjectStoreContract {
                                 new OutputPublisher(store)
                                         .isOutputPresent(base + "occupied/notes/out"))
                 .hasMessageContaining("is not a writable directory");
+    }
+
+    @Test
+    void refusesOutputWhoseNameIsTooLong() {
+        for (String path : List.of("x".repeat(300), "absent/" + "x".repeat(300) + "/out")) {
+            assertThatThrownBy(() -> new OutputPublisher(store).isOutputPresent(base + path))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("cannot create output");
+        }
+    }
+
+    @Test
+    void keepsPermissionsOfAnEmptyOutputDirectory() throws IOException {
+        Path output = Files.createDirectories(StorageUris.getPath(base + "out"));
+        Path copy = Files.createDirectories(StorageUris.getPath(base + "copy"));
+        Files.setAttribute(output, "unix:mode", 02750);
+        Files.setAttribute(copy, "unix:mode", 0700);
+
+        finishJob(store, writeAttempts(store, base + "out", 1));
+        new OutputReader(store).downloadOutput(base + "out", copy);
+
+        assertThat((int) Files.getAttribute(output, "unix:mode") & 07777).isEqualTo(02750);
+        assertThat((int) Files.getAttribute(copy, "unix:mode") & 07777).isEqualTo(0700);
     }
 
     private List<String> listEntryByEntry(boolean recursive) throws IOException {

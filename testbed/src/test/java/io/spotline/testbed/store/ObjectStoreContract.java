@@ -472,6 +472,34 @@ abstract class ObjectStoreContract implements ExportContract {
         assertThat(store.findObject(indexUri)).isPresent();
     }
 
+    /** After the restore of a backup, a job runs again and decides on other attempts. */
+    @Test
+    void repeatedJobKeepsItsFirstOutput() throws IOException {
+        String outputUri = base + "out";
+        finishJob(store, writeAttempts(store, outputUri, 1));
+        store.putBytes(
+                OutputLayout.getAttemptUri(outputUri, 1, "counts", ".tsv", 0, 50), new byte[1]);
+        var parts = List.of(OutputCommit.Part.describeContent(50, new byte[1]));
+        var secondCommit =
+                new OutputCommit(
+                        outputUri, 1, List.of(new OutputCommit.Output("counts", ".tsv", parts)));
+
+        new OutputPublisher(store).deleteUncommittedAttempts(secondCommit);
+        assertOutput(outputUri, 1);
+        finishJob(store, secondCommit);
+        assertOutput(outputUri, 1);
+    }
+
+    @Test
+    void refusesToPublishBesideForeignData() throws IOException {
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        putObjects("out/counts/part-00007.tsv");
+
+        assertThatThrownBy(() -> finishJob(store, commit))
+                .isInstanceOf(OutputConflictException.class);
+        assertThat(store.findObject(OutputLayout.getManifestUri(base + "out"))).isEmpty();
+    }
+
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
         return (ObjectStore)
                 Proxy.newProxyInstance(
