@@ -1,10 +1,7 @@
-# dangling_directory_link_is_skipped
+# A glob skipped a dangling link to a directory
 
-- **Severity:** wrong answer
-- **Promise:** I12; docs/storage.md: a matched link that dangles is an error
-- **Trigger:** `samples/b` is a symbolic link to an absent directory (moved or unmounted). The glob is `samples/*/reads.txt`, `samples/*/*.txt` or `samples/**/*.txt`.
-- **Result:** The job completes with exit code 0, without that sample.
-- **Cause (from reading):** DirectoryListing.java:55 lists the link as an object. Globs.java:140-145 ignores objects unless isLastSegment, and lines 190-194 ignore it under `**`, so checkRegularFile never receives it.
-- **Runs at 059e595:** One script run, in which 3 of 3 jobs omit the sample; the control's 3 jobs are correct.
+Found by an independent tester (a model) of the operator's tools. With `samples/*/reads.txt`, a job completed without the sample whose volume was not mounted.
 
-Found by an independent tester (a model) of the operator tools. Open: no fix has been tried.
+- **Cause:** The link was listed as a file, and files matter only in a glob's last segment.
+- **Fix:** A glob is refused if it would continue below an entry that cannot be resolved. This also refuses a dangling link that was meant as a file, since the two cannot be told apart.
+- **Test:** `LocalGlobTest.refusesADanglingDirectoryLink`.

@@ -1,10 +1,7 @@
-# job_reads_unfinished_export
+# A job read an unfinished export
 
-- **Severity:** wrong answer, within a documented caveat (readers must wait for `_SUCCESS`)
-- **Promise:** B2, for Spotline's own reader
-- **Trigger:** `export` is killed, and a job reads `DESTINATION/*/part-*`.
-- **Result:** The job completes with 3 of 100 rows, although `.spotline-export` without a manifest identifies the destination as unfinished.
-- **Cause (from reading):** Globs.java:250-285 looks only for `_manifest.json`.
-- **Runs at 059e595:** Failed in its only run (not repeated); the control passes.
+Found by an independent tester (a model) of the operator's tools. After `export` was killed, a job on its destination completed with 3 of 100 rows.
 
-Found by an independent tester (a model) of the operator tools. Open: no fix has been tried.
+- **Cause:** Globs looked only for a manifest.
+- **Fix:** A glob that enters an S3 directory with an export's claim and no manifest is refused. It costs one HEAD request per enclosing directory.
+- **Test:** `ExportContract.refusesAGlobOnAnUnfinishedExport`.

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** Lists a directory tree in the order and with the paging of S3. Follows symbolic links. */
 public final class DirectoryListing {
@@ -26,7 +28,8 @@ public final class DirectoryListing {
         // again once its type is known, so that only the entries of this page need a stat call.
         PriorityQueue<String> pendingUris = new PriorityQueue<>(StorageUris.NAME_ORDER);
         String rootUri = prefix.substring(0, prefix.lastIndexOf('/') + 1);
-        addChildren(rootUri, prefix, startAfter, pendingUris);
+        Set<String> undecodableUris = new HashSet<>();
+        addChildren(rootUri, prefix, startAfter, pendingUris, undecodableUris);
         List<ObjectInfo> objects = new ArrayList<>();
         List<String> directoryUris = new ArrayList<>();
         String lastUri = startAfter;
@@ -39,7 +42,7 @@ public final class DirectoryListing {
             boolean isAfterStart = StorageUris.NAME_ORDER.compare(uri, startAfter) > 0;
             if (uri.endsWith("/")) {
                 if (recursive && !isLinkCycle(path)) {
-                    addChildren(uri, prefix, startAfter, pendingUris);
+                    addChildren(uri, prefix, startAfter, pendingUris, undecodableUris);
                 } else if (!recursive && isAfterStart) {
                     directoryUris.add(uri);
                     lastUri = uri;
@@ -52,7 +55,9 @@ public final class DirectoryListing {
             } else if (isAfterStart && file.isPresent()) {
                 objects.add(new ObjectInfo(uri, file.get().length(), file.get().etag()));
                 lastUri = uri;
-            } else if (isAfterStart && Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            } else if (isAfterStart
+                    && (undecodableUris.contains(uri)
+                            || Files.exists(path, LinkOption.NOFOLLOW_LINKS))) {
                 objects.add(new ObjectInfo(uri, 0, ""));
                 lastUri = uri;
             }
@@ -61,7 +66,11 @@ public final class DirectoryListing {
     }
 
     private static void addChildren(
-            String directoryUri, String prefix, String startAfter, PriorityQueue<String> uris)
+            String directoryUri,
+            String prefix,
+            String startAfter,
+            PriorityQueue<String> uris,
+            Set<String> undecodableUris)
             throws IOException {
         for (Path child : LocalFiles.listChildren(StorageUris.getPath(directoryUri))) {
             String name = StorageUris.getFileName(child.toString());
@@ -71,6 +80,9 @@ public final class DirectoryListing {
                             || startAfter.startsWith(uri + "/");
             if (canFollowStart && uri.startsWith(prefix) && !name.startsWith(TEMPORARY_PREFIX)) {
                 uris.add(uri);
+                if (!child.equals(child.resolveSibling(name))) {
+                    undecodableUris.add(uri);
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,7 +98,10 @@ public final class Globs {
     static void checkRegularFile(ObjectInfo object) throws StorageException {
         if (!object.isRegularFile()) {
             throw new StorageException(
-                    object.uri(), object.uri() + " is a dangling link or not a regular file", null);
+                    object.uri(),
+                    object.uri()
+                            + " is a dangling link, has a name that is not UTF-8, or is not a regular file",
+                    null);
         }
     }
 
@@ -108,7 +112,10 @@ public final class Globs {
         if (StorageUris.isS3Uri(glob)) {
             addMatches("s3://" + StorageUris.getBucket(glob) + "/", StorageUris.getKey(glob));
         } else {
-            addMatches("file:///", StorageUris.getPath(glob).toString().substring(1));
+            String path = StorageUris.getPath(glob).toString();
+            addMatches(
+                    "file:///",
+                    (glob.endsWith("/") ? StorageUris.joinUri(path, "") : path).substring(1));
         }
         return hasMatch;
     }
@@ -128,6 +135,9 @@ public final class Globs {
             return;
         }
         if (pattern.isLiteral() && !isLastSegment) {
+            if (!StorageUris.isS3Uri(prefix) && Files.isSymbolicLink(StorageUris.getPath(prefix))) {
+                recordUnresolvedEntry(prefix);
+            }
             addMatches(prefix + "/", segments[1]);
             return;
         }
@@ -142,9 +152,13 @@ public final class Globs {
         }
         Listing listing = listEntries(directoryUri, pattern);
         for (Map.Entry<String, ObjectInfo> file : listing.objects().entrySet()) {
-            if (isLastSegment
-                    && pattern.matchesPath(file.getKey().substring(directoryUri.length()))) {
+            if (!pattern.matchesPath(file.getKey().substring(directoryUri.length()))) {
+                continue;
+            }
+            if (isLastSegment) {
                 addFile(file.getKey(), file.getValue());
+            } else if (!file.getValue().isRegularFile()) {
+                recordUnresolvedEntry(file.getKey());
             }
         }
         for (String uri : listing.directoryUris()) {
@@ -186,6 +200,7 @@ public final class Globs {
         GlobPattern file = GlobPattern.compileGlob(glob);
         GlobPattern fileInDirectory = GlobPattern.compileGlob(directoryPrefix + "*");
         GlobPattern nestedFile = GlobPattern.compileGlob(directoryPrefix + "**");
+        GlobPattern anyPath = GlobPattern.compileGlob("**");
         listEntries(directoryUri, file)
                 .objects()
                 .forEach(
@@ -195,8 +210,20 @@ public final class Globs {
                                 addFile(uri, object);
                             } else if (nestedFile.matchesPath(path)) {
                                 recordNestedFile(uri, object);
+                            } else if (!object.isRegularFile() && anyPath.matchesPath(path)) {
+                                recordUnresolvedEntry(uri);
                             }
                         });
+    }
+
+    /** The glob would continue below the local {@code uri} if that were a directory. */
+    private void recordUnresolvedEntry(String uri) {
+        if (!Files.exists(StorageUris.getPath(uri))
+                && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
+            omissionCausesByUri.put(
+                    uri,
+                    "which may be a directory, and is a dangling link or has a name that is not UTF-8");
+        }
     }
 
     private void addFile(String uri, ObjectInfo object) {
@@ -245,6 +272,13 @@ public final class Globs {
             // The listing would include a manifest, so no request for it is needed.
             manifestsByOutputUri.putIfAbsent(directoryUri, Optional.empty());
         }
+        for (String uri : listing.objects().keySet()) {
+            String parentUri = uri.substring(0, uri.lastIndexOf('/') + 1);
+            if (uri.equals(parentUri + OutputExporter.CLAIM_NAME)
+                    && !listing.objects().containsKey(OutputLayout.getManifestUri(parentUri))) {
+                throw createUnfinishedExportException(parentUri);
+            }
+        }
         addEnclosingOutputs(directoryUri, prefix, pattern.isRecursive(), listing);
         for (ObjectInfo object : page.objects()) {
             if (StorageUris.getFileName(object.uri()).equals(OutputLayout.MANIFEST_NAME)
@@ -281,9 +315,18 @@ public final class Globs {
         Optional<OutputManifest> manifest = manifestsByOutputUri.get(outputUri);
         if (manifest == null) {
             manifest = OutputManifest.findManifest(store, outputUri);
+            if (manifest.isEmpty()
+                    && store.findObject(outputUri + OutputExporter.CLAIM_NAME).isPresent()) {
+                throw createUnfinishedExportException(outputUri);
+            }
             manifestsByOutputUri.put(outputUri, manifest);
         }
         return manifest;
+    }
+
+    private static IllegalArgumentException createUnfinishedExportException(String directoryUri) {
+        return new IllegalArgumentException(
+                directoryUri + " holds an unfinished export; repeat the export, or delete it");
     }
 
     /** Adds the files under {@code prefix} if {@code outputUri} is an output. */
@@ -308,7 +351,11 @@ public final class Globs {
                     String uri = outputUri + path;
                     int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
                     if (slashIndex < 0) {
-                        listing.objects().put(uri, object);
+                        listing.objects()
+                                .put(
+                                        uri,
+                                        new ObjectInfo(
+                                                object.uri(), object.length(), object.etag(), uri));
                     } else {
                         listing.directoryUris().add(uri.substring(0, slashIndex + 1));
                     }

@@ -1,7 +1,16 @@
 package io.spotline.storage;
 
-/** One version of an object. {@code etag} is opaque and changes when the object changes. */
-public record ObjectInfo(String uri, long length, String etag) {
+/**
+ * One version of an object. {@code etag} is opaque and changes when the object changes.
+ *
+ * @param logicalUri the URI that globs match and jobs see, which differs from {@code uri} only for
+ *     a file of a committed S3 output
+ */
+public record ObjectInfo(String uri, long length, String etag, String logicalUri) {
+    public ObjectInfo(String uri, long length, String etag) {
+        this(uri, length, etag, uri);
+    }
+
     /** Returns false for a listed directory entry such as a dangling link or a named pipe. */
     public boolean isRegularFile() {
         return !etag.isEmpty();

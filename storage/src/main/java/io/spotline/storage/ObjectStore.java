@@ -116,16 +116,21 @@ public interface ObjectStore extends AutoCloseable {
     void putFile(String uri, Path file) throws IOException;
 
     /**
-     * Creates or replaces the object {@code uri} with the bytes of exactly the version {@code
-     * source}. Within one S3 endpoint the server copies them; otherwise they pass through a
-     * temporary file.
+     * Creates the object {@code uri} with the bytes of exactly the version {@code source}. Within
+     * one S3 endpoint the server copies them; otherwise they pass through a temporary file.
+     *
+     * @return false if an object exists, which stays; it can be this copy after a lost reply
      */
-    default void copyObject(ObjectInfo source, String uri) throws IOException {
+    default boolean copyObject(ObjectInfo source, String uri) throws IOException {
+        if (findObject(uri).isPresent()) {
+            return false;
+        }
         Path file = Files.createTempFile("spotline-copy-", null);
         try (InputStream input = openObject(source, 0);
                 var output = Files.newOutputStream(file)) {
             input.transferTo(output);
             putFile(uri, file);
+            return true;
         } finally {
             Files.deleteIfExists(file);
         }

@@ -3,6 +3,7 @@ package io.spotline.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,7 @@ public final class OutputExporter {
     /**
      * Names the commit that the destination belongs to. Hadoop and globs ignore a leading period.
      */
-    private static final String CLAIM_NAME = ".spotline-export";
+    static final String CLAIM_NAME = ".spotline-export";
 
     /**
      * The state of the destination.
@@ -41,6 +42,7 @@ public final class OutputExporter {
     private final String outputUri;
     private final OutputManifest manifest;
     private final String prefix;
+    private final byte[] claim;
     private final AtomicReference<@Nullable Progress> progress = new AtomicReference<>();
 
     /** Throws {@link IllegalArgumentException} for URIs that no export can have. */
@@ -50,6 +52,15 @@ public final class OutputExporter {
         this.outputUri = outputUri;
         this.manifest = manifest;
         prefix = destinationUri.replaceFirst("/+$", "") + "/";
+        claim =
+                ("job "
+                                + manifest.jobId()
+                                + "\ncommit "
+                                + manifest.commitId()
+                                + "\noutputs "
+                                + String.join(" ", manifest.outputs())
+                                + "\n")
+                        .getBytes(UTF_8);
         if (!StorageUris.isS3Uri(outputUri)) {
             throw new IllegalArgumentException(
                     "output "
@@ -107,12 +118,17 @@ public final class OutputExporter {
                         0);
         if (!missingFiles.isEmpty()) {
             if (copiesByPath.containsKey(SUCCESS_MARKER_NAME)) {
+                checkClaim();
                 store.deleteObject(prefix + SUCCESS_MARKER_NAME);
             }
             progress.set(start);
             ParallelTransfers.transferFiles(
                     missingFiles,
                     file -> copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file));
+        }
+        checkClaim();
+        if (!listDestination().keySet().containsAll(sourcesByPath.keySet())) {
+            throw new OutputConflictException(prefix, "files were deleted during the export");
         }
         // Those of a process that was killed.
         store.abortUploads(
@@ -139,7 +155,12 @@ public final class OutputExporter {
     private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {
         String uri = prefix + file.path();
         try {
-            store.copyObject(source, uri);
+            checkClaim();
+            while (!store.copyObject(source, uri)
+                    && !isIntactCopy(store.findObject(uri).orElse(null), file)) {
+                checkClaim();
+                store.deleteObject(uri);
+            }
         } catch (StoreUnavailableException e) {
             // Another process may have finished the export, and aborted this upload.
             if (!isIntactCopy(store.findObject(uri).orElse(null), file)) {
@@ -150,7 +171,18 @@ public final class OutputExporter {
                 previous -> Objects.requireNonNull(previous).addCopy(source.length()));
     }
 
-    /** Returns the destination's objects, by their paths. */
+    /** The destination can have been deleted, and claimed again, while this process was paused. */
+    private void checkClaim() throws IOException {
+        try {
+            if (Arrays.equals(store.readBytes(prefix + CLAIM_NAME), claim)) {
+                return;
+            }
+        } catch (ObjectNotFoundException _) {
+            // Reported below.
+        }
+        throw new OutputConflictException(prefix, "it was deleted during the export");
+    }
+
     private Map<String, ObjectInfo> claimDestination() throws IOException {
         new CommittedOutputs(store).checkWritable(prefix + CLAIM_NAME);
         // The S3 console represents an empty directory as an object named like the prefix.
@@ -161,21 +193,18 @@ public final class OutputExporter {
             throw new OutputConflictException(
                     prefix, "it holds objects that no export has written");
         }
-        String claim =
-                "job "
-                        + manifest.jobId()
-                        + "\ncommit "
-                        + manifest.commitId()
-                        + "\noutputs "
-                        + String.join(" ", manifest.outputs())
-                        + "\n";
-        if (!store.putIfAbsent(prefix + CLAIM_NAME, claim.getBytes(UTF_8))) {
+        if (!store.putIfAbsent(prefix + CLAIM_NAME, claim)) {
             throw new OutputConflictException(
                     prefix,
                     "it holds the export of another job, or of other outputs; see "
                             + prefix
                             + CLAIM_NAME);
         }
+        return listDestination();
+    }
+
+    /** Returns the destination's objects, by their paths. */
+    private Map<String, ObjectInfo> listDestination() throws IOException {
         return store.listObjects(prefix).stream()
                 .collect(
                         Collectors.toMap(

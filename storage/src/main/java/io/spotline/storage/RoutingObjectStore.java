@@ -31,13 +31,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyObject(ObjectInfo source, String uri) throws IOException {
+    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
         ObjectStore store = selectStore(uri);
-        if (store.equals(selectStore(source.uri()))) {
-            store.copyObject(source, uri);
-        } else {
-            ObjectStore.super.copyObject(source, uri);
-        }
+        return store.equals(selectStore(source.uri()))
+                ? store.copyObject(source, uri)
+                : ObjectStore.super.copyObject(source, uri);
     }
 
     @Override

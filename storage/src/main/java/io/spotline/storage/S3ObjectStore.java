@@ -125,10 +125,10 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyObject(ObjectInfo source, String uri) throws IOException {
+    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
         try (var writer =
                 new S3ObjectWriter(this, client, requests, uploader, uri, source.length())) {
-            writer.copyObject(source, partBytes);
+            return writer.copyObject(source, partBytes);
         }
     }
 

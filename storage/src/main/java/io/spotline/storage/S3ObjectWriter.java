@@ -9,14 +9,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
-import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.CopyPartResult;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
@@ -90,55 +89,45 @@ final class S3ObjectWriter implements ObjectWriter {
     }
 
     /**
-     * Writes and completes the object as a copy of {@code source}. One request can copy at most 5
-     * GB, and smaller ranges are copied in parallel.
+     * Writes and completes the object as a copy of {@code source}. Ranges are copied in parallel. A
+     * small object is a multipart upload too, because MinIO ignores If-None-Match in CopyObject.
      */
-    void copyObject(ObjectInfo source, long preferredPartBytes) throws IOException {
+    boolean copyObject(ObjectInfo source, long preferredPartBytes) throws IOException {
         long partBytes = S3Uploader.computePartBytes(source.length(), preferredPartBytes);
         try {
-            if (source.length() <= partBytes) {
-                requests.sendWithRetries(uri, progress -> sendWholeCopy(source, progress));
-                return;
+            if (source.length() == 0) {
+                if (!store.headObject(source.uri()).equals(source)) {
+                    throw new ObjectChangedException(source.uri(), null);
+                }
+                return store.putIfAbsent(uri, new byte[0]);
             }
             for (long offset = 0; offset < source.length(); offset += partBytes) {
-                var range =
-                        UploadPartCopyRequest.builder()
-                                .copySourceIfMatch(source.etag())
-                                .copySourceRange(
-                                        "bytes="
-                                                + offset
-                                                + "-"
-                                                + (Math.min(offset + partBytes, source.length())
-                                                        - 1));
+                var range = UploadPartCopyRequest.builder().copySourceIfMatch(source.etag());
+                // S3 accepts a range only for a source above 5 MB.
+                if (source.length() > partBytes) {
+                    long endOffset = Math.min(offset + partBytes, source.length());
+                    range.copySourceRange("bytes=" + offset + "-" + (endOffset - 1));
+                }
                 startPart(
                         COPY_WEIGHT,
                         (uploadId, partNumber) ->
                                 copyPart(source.uri(), range, uploadId, partNumber));
             }
-            completeObject();
+            completeUpload(Objects.requireNonNull(openUploadId), "*");
+            return true;
         } catch (StorageException e) {
             // The replies do not say whether they refer to the source or to the destination.
-            if (!(e instanceof StoreUnavailableException)
-                    && !store.findObject(source.uri()).equals(Optional.of(source))) {
+            if (e instanceof StoreUnavailableException) {
+                throw e;
+            }
+            if (!store.findObject(source.uri()).equals(Optional.of(source))) {
                 throw new ObjectChangedException(source.uri(), e);
+            }
+            if (store.findObject(uri).isPresent()) {
+                return false;
             }
             throw e;
         }
-    }
-
-    private String sendWholeCopy(ObjectInfo source, S3Requests.Progress progress)
-            throws IOException {
-        progress.allowLongStall();
-        CopyObjectRequest request =
-                CopyObjectRequest.builder()
-                        .sourceBucket(StorageUris.getBucket(source.uri()))
-                        .sourceKey(StorageUris.getKey(source.uri()))
-                        .copySourceIfMatch(source.etag())
-                        .destinationBucket(StorageUris.getBucket(uri))
-                        .destinationKey(StorageUris.getKey(uri))
-                        .build();
-        CopyObjectResult result = client.copyObject(request).copyObjectResult();
-        return requireEtag(result == null ? null : result.eTag());
     }
 
     /** S3 sends status 200 before it knows the outcome of a copy. */
@@ -159,10 +148,16 @@ final class S3ObjectWriter implements ObjectWriter {
         if (pendingBytes > 0) {
             uploadPendingBytes();
         }
+        completeUpload(uploadId, null);
+    }
+
+    private void completeUpload(String uploadId, @Nullable String ifNoneMatch) throws IOException {
         transfers.awaitTransfers();
         List<CompletedPart> parts = List.copyOf(partsByNumber.values());
         sendToUpload(
-                progress -> uploader.sendComplete(uri, uploadId, uploadToken, parts, progress));
+                progress ->
+                        uploader.sendComplete(
+                                uri, uploadId, uploadToken, parts, ifNoneMatch, progress));
         openUploadId = null;
     }
 

@@ -114,7 +114,8 @@ final class S3Uploader {
                 parts.add(uploadPart(uri, uploadId, parts.size() + 1, body));
             }
             requests.sendWithRetries(
-                    uri, progress -> sendComplete(uri, uploadId, uploadToken, parts, progress));
+                    uri,
+                    progress -> sendComplete(uri, uploadId, uploadToken, parts, null, progress));
             isCompleted = true;
         } catch (ObjectNotFoundException e) {
             // The store has discarded the upload; a new one can succeed.
@@ -169,6 +170,7 @@ final class S3Uploader {
             String uploadId,
             String uploadToken,
             List<CompletedPart> parts,
+            @Nullable String ifNoneMatch,
             S3Requests.Progress progress)
             throws IOException {
         String bucket = StorageUris.getBucket(uri);
@@ -181,6 +183,7 @@ final class S3Uploader {
                                     complete.bucket(bucket)
                                             .key(key)
                                             .uploadId(uploadId)
+                                            .ifNoneMatch(ifNoneMatch)
                                             .multipartUpload(upload -> upload.parts(parts)));
             // S3 sends status 200 before it knows the outcome, and the SDK accepts an empty body.
             if (response.eTag() == null) {

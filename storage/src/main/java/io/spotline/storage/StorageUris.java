@@ -46,8 +46,16 @@ public final class StorageUris {
         return formatFileUri(workingDirectory.resolve(path));
     }
 
-    /** Like {@link #resolveUri} for a glob; wildcards in {@code workingDirectory} are escaped. */
+    /**
+     * Like {@link #resolveUri} for a glob; wildcards in {@code workingDirectory} are escaped. A
+     * trailing slash stays, because it selects only directories.
+     */
     public static String resolveGlob(String text, Path workingDirectory) {
+        String glob = resolveGlobPath(text, workingDirectory);
+        return text.endsWith("/") ? joinUri(glob, "") : glob;
+    }
+
+    private static String resolveGlobPath(String text, Path workingDirectory) {
         Matcher parts = LAST_PARENT_SEGMENT.matcher(text);
         if (!isS3Uri(text) && parts.matches()) {
             GlobPattern prefix = GlobPattern.compileGlob(parts.group(1));

@@ -82,12 +82,20 @@ class S3ReplyTest extends S3MockFixture {
             strings = {
                 "",
                 XML_DECLARATION + "   ",
-                "<CopyObjectResult>",
+                "<CopyPartResult>",
                 XML_DECLARATION + "   " + INTERNAL_ERROR
             })
     void repeatsCopyUntilItsResultArrives(String firstBody) throws IOException {
+        addReply(
+                "POST",
+                200,
+                "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>");
         addReply("PUT", 200, firstBody);
-        addReply("PUT", 200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>");
+        addReply("PUT", 200, "<CopyPartResult><ETag>e</ETag></CopyPartResult>");
+        addReply(
+                "POST",
+                200,
+                "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>");
 
         store.copyObject(new ObjectInfo(OBJECT_URI, 1, "e"), "s3://data/copy");
 

@@ -124,8 +124,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void copyObject(ObjectInfo source, String uri) throws IOException {
-        updateChecked(uri, () -> store.copyObject(source, uri));
+    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+        return sendChecked(uri, () -> store.copyObject(source, uri));
     }
 
     /**

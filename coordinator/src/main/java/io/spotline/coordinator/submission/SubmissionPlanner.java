@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.plan.PinnedInputs;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.InputLimits;
@@ -227,20 +228,11 @@ public final class SubmissionPlanner {
         if (objects.isEmpty()) {
             throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
         }
-        return objects.stream()
-                .map(
-                        object ->
-                                InputSplit.newBuilder()
-                                        .setUri(object.uri())
-                                        .setObjectLength(object.length())
-                                        .setEtag(object.etag())
-                                        .build())
-                .toList();
+        return objects.stream().map(InputSplits::convertToSplit).toList();
     }
 
     private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {
-        ObjectInfo object =
-                new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
+        ObjectInfo object = InputSplits.convertToObject(split);
         try (InputStream input = store.openRange(object, 0, byteCount)) {
             return input.readAllBytes();
         }

@@ -3,8 +3,8 @@ package io.spotline.execution.local;
 import io.spotline.execution.OutputStore;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.partition.Compression;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.protocol.message.InputSplit;
-import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,8 +26,7 @@ record LocalEnvironment(
 
     static InputStream openObject(ObjectStore store, InputSplit split, long offset)
             throws IOException {
-        return store.openObject(
-                new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag()), offset);
+        return store.openObject(InputSplits.convertToObject(split), offset);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.partition.Compression;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.BucketSample;
 import io.spotline.protocol.InputLimits;
@@ -192,12 +193,7 @@ public final class LocalRunner {
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
             for (ObjectInfo object : Globs.expandGlob(store, glob)) {
-                objects.add(
-                        InputSplit.newBuilder()
-                                .setUri(object.uri())
-                                .setObjectLength(object.length())
-                                .setEtag(object.etag())
-                                .build());
+                objects.add(InputSplits.convertToSplit(object));
             }
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);

@@ -8,6 +8,7 @@ import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.source.CsvFormat;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
@@ -186,7 +187,7 @@ public final class StageReaders {
                 continue;
             }
             task.checkCancellation();
-            task.setSourceUri(split.getUri());
+            task.setSourceUri(InputSplits.getLogicalUri(split));
             Emitter<T> output = createOutput.apply(split);
             SerialEmitter<T> serialOutput = new SerialEmitter<>(context, output);
             serialOutput.beginCall();

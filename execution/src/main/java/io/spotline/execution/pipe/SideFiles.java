@@ -6,6 +6,7 @@ import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.ChecksummedFile;
@@ -72,7 +73,7 @@ public final class SideFiles implements BroadcastCache.Releasable, BroadcastCach
     public static void readChunks(OperatorContext context, Operator<Chunk> output) {
         TaskContext task = context.task();
         for (InputSplit split : task.getTask().getSplitsList()) {
-            task.setSourceUri(split.getUri());
+            task.setSourceUri(InputSplits.getLogicalUri(split));
             try (InputStream input = SourceReader.openStoredBytes(split, task.getEnvironment())) {
                 long offset = 0;
                 do {

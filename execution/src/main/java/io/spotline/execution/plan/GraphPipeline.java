@@ -11,6 +11,7 @@ import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.source.CsvFormat;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
@@ -116,7 +117,7 @@ final class GraphPipeline implements Pipeline {
             Function<String, FlatMapFunction<T, R>> createFunction) {
         StageReader<R> reader =
                 StageReaders.createFileReader(
-                        format, split -> createFunction.apply(split.getUri()));
+                        format, split -> createFunction.apply(InputSplits.getLogicalUri(split)));
         return addFileSource(glob, format, resultType, reader)
                 .addFunctions(format, createFunction, "with URI");
     }

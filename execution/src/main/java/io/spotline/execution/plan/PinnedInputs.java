@@ -164,7 +164,7 @@ public final class PinnedInputs {
                         try (InputStream content = source.openObject(object, 0)) {
                             files.add(
                                     PinnedFile.newBuilder()
-                                            .setUri(object.uri())
+                                            .setUri(object.logicalUri())
                                             .setContent(ByteString.readFrom(content))
                                             .build());
                         }

@@ -56,7 +56,7 @@ record ObjectSplit(
 
     @Override
     public String getFileUri() {
-        return split.getUri();
+        return InputSplits.getLogicalUri(split);
     }
 
     @Override

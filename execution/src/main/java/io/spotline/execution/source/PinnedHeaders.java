@@ -36,17 +36,17 @@ public final class PinnedHeaders {
     public static ByteString encodeHeaders(
             ObjectStore store, List<ObjectInfo> objects, HeaderFormat<?> format)
             throws IOException {
-        Set<String> uris = objects.stream().map(ObjectInfo::uri).collect(Collectors.toSet());
+        Set<String> uris = objects.stream().map(ObjectInfo::logicalUri).collect(Collectors.toSet());
         ByteString.Output content = ByteString.newOutput();
         try (var output =
                 new DataOutputStream(
                         new BufferedOutputStream(
                                 new ZstdOutputStreamNoFinalizer(content).setLong(WINDOW_LOG)))) {
             for (ObjectInfo object : objects) {
-                if (object.length() > 0 && !IndexFiles.isIndexOfInput(object.uri(), uris)) {
+                if (object.length() > 0 && !IndexFiles.isIndexOfInput(object.logicalUri(), uris)) {
                     List<String> lines = readHeader(store, object, format);
                     output.writeInt(lines.size());
-                    writeText(output, object.uri());
+                    writeText(output, object.logicalUri());
                     for (String line : lines) {
                         writeText(output, line);
                     }
@@ -81,7 +81,7 @@ public final class PinnedHeaders {
             ObjectStore store, ObjectInfo object, HeaderFormat<?> format) throws IOException {
         List<String> lines = new ArrayList<>();
         SourceReader.readObject(
-                object.uri(),
+                object.logicalUri(),
                 object.length(),
                 (_, offset) -> store.openObject(object, offset),
                 new InputFormat<String>() {

@@ -75,11 +75,12 @@ public final class SplitPlanner {
     }
 
     private static List<InputSplit> markIndexFiles(List<InputSplit> objects) {
-        Set<String> uris = objects.stream().map(InputSplit::getUri).collect(Collectors.toSet());
+        Set<String> uris =
+                objects.stream().map(InputSplits::getLogicalUri).collect(Collectors.toSet());
         return objects.stream()
                 .map(
                         object ->
-                                IndexFiles.isIndexOfInput(object.getUri(), uris)
+                                IndexFiles.isIndexOfInput(InputSplits.getLogicalUri(object), uris)
                                         ? object.toBuilder().setIndexFile(true).build()
                                         : object)
                 .toList();

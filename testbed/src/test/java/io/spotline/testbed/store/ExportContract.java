@@ -9,16 +9,21 @@ import io.spotline.storage.DirectoryUploader;
 import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputExporter;
 import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +50,21 @@ interface ExportContract extends AssembledFilesContract {
         assertThatThrownBy(() -> getStore().copyObject(source, getBaseUri() + "stale"))
                 .isInstanceOf(ObjectChangedException.class);
         assertThat(getStore().findObject(getBaseUri() + "stale")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, (10 << 20) + 1})
+    default void copiesOverNoObject(int length) throws IOException {
+        getStore().putBytes(getBaseUri() + "source", new byte[length]);
+        getStore().putBytes(getBaseUri() + "copy", new byte[2]);
+
+        assertThat(
+                        getStore()
+                                .copyObject(
+                                        getStore().headObject(getBaseUri() + "source"),
+                                        getBaseUri() + "copy"))
+                .isFalse();
+        assertThat(getStore().headObject(getBaseUri() + "copy").length()).isEqualTo(2);
     }
 
     private void commitOutput(String name, long jobId) throws IOException {
@@ -107,6 +127,67 @@ interface ExportContract extends AssembledFilesContract {
         exportOutput("out", "plain");
 
         assertThat(getStore().readBytes(uri)).isEqualTo(expected);
+    }
+
+    @Test
+    default void leavesALaterExportUnchangedAfterAPause() throws IOException {
+        commitOutput("out", 1);
+        commitOutput("other", 2);
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        InvocationHandler replaceBeforeCopy =
+                (_, method, arguments) -> {
+                    synchronized (isReplaced) {
+                        if (method.getName().equals("copyObject") && !isReplaced.getAndSet(true)) {
+                            getStore().deleteObject(getBaseUri() + "plain/.spotline-export");
+                            exportOutput("other", "plain");
+                        }
+                        try {
+                            return method.invoke(getStore(), arguments);
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
+                    }
+                };
+        var pausedStore =
+                (ObjectStore)
+                        Proxy.newProxyInstance(
+                                getClass().getClassLoader(),
+                                new Class<?>[] {ObjectStore.class},
+                                replaceBeforeCopy);
+        String outputUri = getBaseUri() + "out";
+        var exporter =
+                new OutputExporter(
+                        pausedStore,
+                        outputUri,
+                        new OutputReader(getStore()).readManifest(outputUri),
+                        getBaseUri() + "plain");
+
+        assertThatThrownBy(exporter::exportFiles).isInstanceOf(OutputConflictException.class);
+
+        assertThat(getStore().readBytes(getBaseUri() + "plain/counts/part-00001.tsv"))
+                .asString()
+                .isEqualTo(StoreFixtures.formatPart(2, 1));
+    }
+
+    @Test
+    default void refusesAGlobOnAnUnfinishedExport() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "exports/plain");
+        getStore().deleteObject(getBaseUri() + "exports/plain/_manifest.json");
+
+        for (String glob : List.of("plain/*/part-*", "plain/counts/part-*", "**", "*/counts/")) {
+            assertThatThrownBy(() -> Globs.expandGlob(getStore(), getBaseUri() + "exports/" + glob))
+                    .hasMessageContaining("unfinished export");
+        }
+    }
+
+    @Test
+    default void givesTheFilesOfAnOutputTheUrisThatTheGlobMatched() throws IOException {
+        commitOutput("out", 1);
+
+        assertThat(Globs.expandGlob(getStore(), getBaseUri() + "out/counts/*1.tsv"))
+                .extracting(ObjectInfo::logicalUri)
+                .containsExactly(getBaseUri() + "out/counts/part-00001.tsv");
     }
 
     @Test

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalGlobTest {
     @TempDir private Path directory;
@@ -44,7 +43,6 @@ class LocalGlobTest {
     }
 
     @Test
-    @ExpectedToFail("The trailing slash is removed.")
     void selectsOnlyDirectoriesWithATrailingSlash() throws IOException {
         createFile("a/a.txt");
         createFile("b.txt");
@@ -53,12 +51,30 @@ class LocalGlobTest {
     }
 
     @Test
-    @ExpectedToFail("The glob silently reads incomplete input.")
     void refusesADanglingDirectoryLink() throws Exception {
         createFile("a/a.txt");
         Files.createSymbolicLink(directory.resolve("b"), Path.of("absent"));
 
-        assertThatThrownBy(() -> expandGlob("*/a.txt"))
-                .isInstanceOfAny(IOException.class, IllegalArgumentException.class);
+        for (String glob : List.of("*/a.txt", "*/*.txt", "**/*.txt", "*/")) {
+            assertThatThrownBy(() -> expandGlob(glob)).hasMessageContaining("dangling link");
+        }
+        assertThat(expandGlob("a*/a.txt")).hasSize(1);
+    }
+
+    @Test
+    void refusesANameThatIsNotUtf8() throws Exception {
+        createFile("a/a.txt");
+        createFile("c/a.txt");
+        String script = "echo row > \"$(printf 'a/M\\374ller.txt')\"; mv c \"$(printf 'b\\344r')\"";
+        assertThat(
+                        new ProcessBuilder("sh", "-c", script)
+                                .directory(directory.toFile())
+                                .start()
+                                .waitFor())
+                .isZero();
+
+        for (String glob : List.of("a/*.txt", "a", "*/a.txt", "**/a.txt")) {
+            assertThatThrownBy(() -> expandGlob(glob)).hasMessageContaining("not UTF-8");
+        }
     }
 }
