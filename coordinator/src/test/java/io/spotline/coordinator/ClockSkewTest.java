@@ -3,10 +3,13 @@ package io.spotline.coordinator;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.SubmitRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,42 @@ class ClockSkewTest {
 
             assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
             assertThat(group.waitForJobEnd(jobId).getWallSeconds()).isPositive();
+        }
+    }
+
+    @Test
+    void keepsRetainedDataUnderLeaderWhoseClockIsAhead() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 3)) {
+            group.startAllMembers();
+            int leader = group.findLeaderIndex();
+            SubmitRequest.Builder request = group.createRequest("output");
+            request.getOptionsBuilder().setRetentionSeconds(3600);
+            StageGraph.Builder graph = request.getGraphBuilder();
+            graph.getStagesBuilder(0).getSourceBuilder().setRangeCount(1);
+            graph.addStages(graph.getStages(0).toBuilder().setOutputName("other"));
+            graph.addStageIdentitiesBuilder();
+            graph.addStageIdentitiesBuilder();
+            String jobId = group.submitJob(request);
+            try (ScriptedWorker worker =
+                    ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
+                worker.completeTasks(1);
+                waitUntil(
+                        "a stage has completed",
+                        () ->
+                                group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
+                                        .body()
+                                        .contains("completed stage"));
+                group.cancelJob(jobId);
+                assertThat(group.waitForJobEnd(jobId).getRetainedUntilEpochSeconds()).isPositive();
+            }
+            group.clockOffsetsByIndex.put((leader + 1) % 3, Duration.ofHours(2));
+            group.clockOffsetsByIndex.put((leader + 2) % 3, Duration.ofHours(2));
+
+            group.stopMember(leader);
+
+            // The expiry compares with the clock that also gives a submission its time.
+            assertThat(group.getJob(group.submitJob("later")).getSubmittedEpochSeconds())
+                    .isLessThan(group.getJob(jobId).getRetainedUntilEpochSeconds());
         }
     }
 

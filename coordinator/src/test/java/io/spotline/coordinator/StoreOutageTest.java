@@ -6,24 +6,31 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerEvent;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Submissions, cancellations and commits while the store is unreachable. */
 class StoreOutageTest extends SingleMemberFixture {
     @Test
     void publishesAfterStoreOutageAndRestart() throws Exception {
+        AtomicBoolean isCommitDecided = new AtomicBoolean();
+        group.stopMember(0);
+        group.schedulerFactory =
+                group.schedulerFactory.andThen(
+                        scheduler -> observeCommit(scheduler, isCommitDecided));
+        group.startAllMembers();
         String jobId = group.submitJob("output");
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
             waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
-            group.store.isDown = true;
+            group.store.refusesConditionalWrites = true;
             worker.completeTasks(2);
-            waitUntil(
-                    "the commit is decided",
-                    () ->
-                            group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
-                                    .body()
-                                    .contains("commit decided"));
+            waitUntil("the commit is decided", isCommitDecided::get);
+            group.store.isDown = true;
+            group.store.refusesConditionalWrites = false;
             waitUntil(
                     "the job stalls", () -> group.getJob(jobId).getStallReason().contains("store"));
         }
@@ -45,6 +52,21 @@ class StoreOutageTest extends SingleMemberFixture {
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
         assertError(group.cancelJob(jobId), "not_cancellable", "completed");
         assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+    }
+
+    private static Scheduler observeCommit(Scheduler scheduler, AtomicBoolean isCommitDecided) {
+        return (Scheduler)
+                Proxy.newProxyInstance(
+                        Scheduler.class.getClassLoader(),
+                        new Class<?>[] {Scheduler.class},
+                        (_, method, arguments) -> {
+                            if (method.getName().equals("handleEvent")
+                                    && arguments[1] instanceof SchedulerEvent.RecordCommitted event
+                                    && event.record().hasCommitDecided()) {
+                                isCommitDecided.set(true);
+                            }
+                            return method.invoke(scheduler, arguments);
+                        });
     }
 
     @Test

@@ -266,10 +266,18 @@ final class JobReporter {
                 AttemptPage.getDefaultInstance());
     }
 
-    JobLog createLog(long jobId) throws RequestRefusedException {
+    /** Ends before a commit decision or an end that is not in the decision log. */
+    JobLog createLog(long jobId) throws IOException, InterruptedException {
+        JobMetadata job = getJob(jobId);
+        awaitLogged(job.getDecisionSequence());
+        long loggedSequence = leader.getDecisions().getLoggedSequence();
         JobLog.Builder log = JobLog.newBuilder();
-        for (StateRecord retained : getJob(jobId).records()) {
+        for (StateRecord retained : job.records()) {
             MetadataRecord record = retained.getRecord();
+            if ((record.hasCommitDecided() || record.hasJobEnded())
+                    && retained.getSequence() > loggedSequence) {
+                break;
+            }
             String message =
                     retained.hasLogMessage() ? retained.getLogMessage() : describeRecord(record);
             if (!message.isEmpty()) {

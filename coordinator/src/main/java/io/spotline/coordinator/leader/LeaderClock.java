@@ -4,6 +4,7 @@ import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.protocol.message.MetadataRecord;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Microseconds since the Unix epoch that ignore steps of the system clock during a tenure. */
 final class LeaderClock {
@@ -17,15 +18,18 @@ final class LeaderClock {
     }
 
     /**
-     * Continues the previous leader's clock if {@code state} has unfinished jobs, whose durations
-     * would otherwise include the difference between two system clocks. Call it once, before the
-     * first record of the tenure.
+     * Continues the previous leader's clock if {@code state} has jobs that are unfinished or retain
+     * data, whose durations would otherwise include the difference between two system clocks. Call
+     * it once, before the first record of the tenure.
      */
     synchronized void continuePreviousClock(MetadataState state) {
         OptionalLong latestRecordMicros =
-                state.getJobs().stream()
-                        .filter(job -> !job.isEnded())
-                        .mapToLong(job -> job.records().getLast().getRecord().getTimeMicros())
+                Stream.concat(
+                                state.getJobs().stream()
+                                        .filter(job -> !job.isEnded())
+                                        .map(job -> job.records().getLast().getRecord()),
+                                state.listRetainingEnds().stream())
+                        .mapToLong(MetadataRecord::getTimeMicros)
                         .max();
         if (latestRecordMicros.isPresent()) {
             startMicros +=

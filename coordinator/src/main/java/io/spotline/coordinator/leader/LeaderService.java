@@ -274,6 +274,7 @@ public final class LeaderService {
                         .map(previous -> previous.toBuilder().mergeFrom(price).build())
                         .orElse(price);
         appender.commitRecord(leader.getClock().createRecord(0).setPriceChanged(merged));
+        awaitDecision();
         return merged;
     }
 

@@ -43,9 +43,11 @@ public final class DecisionLog {
 
     /**
      * Returns the last entry, with a number of requests logarithmic in its distance from the hint.
+     * Without a usable hint it lists the log, whose old entries an operator may have deleted.
      */
     public NumberedEntry readLastEntry(long numberHint) throws IOException {
-        long presentNumber = numberHint > 0 && containsEntry(numberHint) ? numberHint : 0;
+        long presentNumber =
+                numberHint > 0 && containsEntry(numberHint) ? numberHint : listLastNumber();
         long step = 1;
         while (containsEntry(presentNumber + step)) {
             presentNumber += step;
@@ -57,6 +59,16 @@ public final class DecisionLog {
             }
         }
         return presentNumber == 0 ? START : readEntry(presentNumber);
+    }
+
+    private long listLastNumber() throws IOException {
+        String prefix = layout.getDecisionsUri();
+        return store.listObjects(prefix).stream()
+                .map(object -> object.uri().substring(prefix.length()))
+                .filter(name -> name.matches("[0-9]{12}"))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0);
     }
 
     private NumberedEntry readEntry(long number) throws IOException {
@@ -75,7 +87,9 @@ public final class DecisionLog {
         long firstNumber = endNumber;
         for (long lowNumber = 1; lowNumber < firstNumber; ) {
             long number = (lowNumber + firstNumber) / 2;
-            if (store.headObject(layout.getDecisionUri(number)).length() == 0) {
+            if (store.findObject(layout.getDecisionUri(number))
+                    .filter(entry -> entry.length() > 0)
+                    .isEmpty()) {
                 lowNumber = number + 1;
             } else {
                 firstNumber = number;

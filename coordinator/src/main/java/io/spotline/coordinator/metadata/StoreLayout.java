@@ -7,8 +7,12 @@ import java.util.stream.Stream;
 
 /** The names of the cluster's objects under {@code storeUri}, which has no trailing slash. */
 public record StoreLayout(String storeUri) {
+    public String getDecisionsUri() {
+        return getUri("decisions/");
+    }
+
     public String getDecisionUri(long number) {
-        return getUri(String.format(Locale.ROOT, "decisions/%012d", number));
+        return getDecisionsUri() + String.format(Locale.ROOT, "%012d", number);
     }
 
     public String getGroupObjectUri(int groupEpoch, String name) {

@@ -52,6 +52,12 @@ public final class GroupRegistry {
                                         new UnusableStateException(
                                                 "no coordinator has ever used storeUri="
                                                         + layout.storeUri())));
+        try {
+            decisionLog.replayEntries(decisionLog.readLastEntry(0));
+        } catch (ObjectNotFoundException e) {
+            throw new UnusableStateException(
+                    "the decision log is incomplete, so nothing was recovered: " + e.getMessage());
+        }
         return decisionLog.fenceGroup(Integer.MAX_VALUE);
     }
 
@@ -123,8 +129,8 @@ public final class GroupRegistry {
 
     /** Returns the group epoch of the last decision. */
     synchronized int readGroupEpoch() throws IOException {
-        if (decisionLog.containsEntry(lastEntryNumber + 1)) {
-            NumberedEntry last = decisionLog.readLastEntry(lastEntryNumber + 1);
+        if (lastEntryNumber == 0 || decisionLog.containsEntry(lastEntryNumber + 1)) {
+            NumberedEntry last = decisionLog.readLastEntry(lastEntryNumber);
             lastEntryNumber = last.number();
             groupEpoch = last.entry().getGroupEpoch();
         }
