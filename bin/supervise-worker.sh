@@ -62,7 +62,9 @@ supervise_worker() {
     ) &
     child_pid=$!
     wait_for_child
-    [[ -s $crash_record ]] && ((signal_count == 0)) || exit "$exit_status"
+    # A signal can end a JVM that is starting or being replaced, with any status.
+    ((signal_count == 0)) || break
+    [[ -s $crash_record ]] || exit "$exit_status"
     ((exit_status != undelayed_restart_status)) || continue
     short_run_count=$((SECONDS - start_seconds < stable_run_seconds ? short_run_count + 1 : 0))
     delay_seconds=$((short_run_count - undelayed_restart_count))

@@ -26,6 +26,7 @@ class WorkerCrashIT extends WorkerFaultFixture {
     @CsvSource({
         "EXIT, System.exit(0)",
         "EXIT_IN_OWN_THREAD, System.exit(4)",
+        "EXIT_IN_COMMON_POOL, System.exit(6)",
         "SEGMENTATION_FAULT, SIGSEGV",
         "KILL, SIGKILL"
     })
@@ -160,6 +161,25 @@ class WorkerCrashIT extends WorkerFaultFixture {
                 });
 
         assertThat(readWorkerLog(FIRST_WORKER)).contains("6 JVMs ended");
+    }
+
+    @Test
+    void exitsWithStatusZeroAfterANoticeDuringTheStartOfTheJvm() throws Exception {
+        Launcher launcher = new Launcher(directory);
+        // The JVM creates this file, and waits for its deletion before it runs any Java code.
+        Path pauseFile = directory.resolve("paused");
+        launcher.setVariable(
+                "SPOTLINE_JVM_OPTIONS",
+                "-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile="
+                        + pauseFile);
+        Launcher.RunningCommand worker = launcher.startCommand("worker");
+        try {
+            waitUntil("the JVM is paused", () -> Files.exists(pauseFile));
+        } finally {
+            worker.process().destroy();
+        }
+
+        worker.awaitResult().expectExitCode(0);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.spotline.worker.CloudProvider;
 import io.spotline.worker.Worker;
 import io.spotline.worker.WorkerConfig;
 import io.spotline.worker.log.StandardStreams;
+import io.spotline.worker.process.JvmShutdown;
 import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -169,8 +171,11 @@ final class WorkerCommand implements Callable<Integer> {
         // The worker's own logger keeps the original streams.
         LoggerFactory.getILoggerFactory();
         StandardStreams.replaceStreams();
+        CompletableFuture<Boolean> notice = new CompletableFuture<>();
+        JvmShutdown.interceptSignals(() -> notice.complete(true));
         Worker worker = Worker.start(createConfig(), supervisor);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(worker, supervisor)));
+        var _ = notice.thenRun(worker::beginDrain);
         return awaitExit(worker).getNumber();
     }
 
@@ -205,14 +210,14 @@ final class WorkerCommand implements Callable<Integer> {
                 .buildConfig();
     }
 
-    /** The JVM runs on while a shutdown hook does, so this holds it until the drain ends. */
+    /** Runs after the worker's end, or after a call of {@code System.exit} in job code. */
     private static void handleShutdown(Worker worker, Supervisor supervisor) {
-        if (!worker.isStopping() && supervisor.recordExitCall()) {
+        if (!worker.isStopping()) {
+            supervisor.recordExitCall();
             return;
         }
-        worker.beginDrain();
         try {
-            Runtime.getRuntime().halt(awaitExit(worker).getNumber());
+            JvmShutdown.scheduleHalt(awaitExit(worker).getNumber());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -8,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Writes the numbers 0 to 7. The task of {@link #BAD_NUMBER} first performs the {@code fault}. */
@@ -20,6 +21,7 @@ public final class MisbehavingJob implements Job {
         NONE,
         EXIT,
         EXIT_IN_OWN_THREAD,
+        EXIT_IN_COMMON_POOL,
         EXIT_IN_DEFINE,
         SEGMENTATION_FAULT,
         KILL,
@@ -59,6 +61,7 @@ public final class MisbehavingJob implements Job {
             case NONE, EXIT_IN_DEFINE -> {}
             case EXIT -> System.exit(0);
             case EXIT_IN_OWN_THREAD -> Thread.ofPlatform().start(() -> System.exit(4)).join();
+            case EXIT_IN_COMMON_POOL -> CompletableFuture.runAsync(() -> System.exit(6)).join();
             case SEGMENTATION_FAULT -> readNullPointer();
             case KILL -> {
                 runShell("kill -KILL " + ProcessHandle.current().pid());

@@ -83,7 +83,7 @@ public final class CrashRecord {
 
     /**
      * Ends the record with the attempt that runs on {@code caller}, or else with those of the job
-     * that created {@code caller}.
+     * that created {@code caller}. If there are none, as for a pool thread, all stay suspects.
      *
      * @param caller the thread that called {@code System.exit}, or null if that is unknown
      */
@@ -94,8 +94,10 @@ public final class CrashRecord {
                     entries.stream().anyMatch(isCaller)
                             ? isCaller
                             : entry -> entry.job().ownsThread(caller);
-            entries.removeIf(isSuspect.negate());
-            record.clearLoadedJobIds();
+            if (entries.stream().anyMatch(isSuspect)) {
+                entries.removeIf(isSuspect.negate());
+                record.clearLoadedJobIds();
+            }
         }
         record.setHasCalledExit(true);
         writeRecord();

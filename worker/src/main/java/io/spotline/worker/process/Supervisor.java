@@ -10,12 +10,10 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +24,6 @@ public final class Supervisor {
     private static final int RESTART_EXIT_STATUS = 8;
     // As in bin/supervise-worker.sh.
     private static final int UNDELAYED_RESTART_EXIT_STATUS = 75;
-    private static final Duration SHUTDOWN_HOOK_TIMEOUT = Duration.ofSeconds(1);
     // The rest of HotSpot's report describes the whole process, and includes its environment.
     private static final String ERROR_REPORT_END = "\nRegisters:";
     private static final int MAX_ERROR_REPORT_LENGTH = 16 << 10;
@@ -139,39 +136,23 @@ public final class Supervisor {
         }
     }
 
-    /**
-     * Call this from a shutdown hook. If {@code System.exit} and not a signal started the shutdown,
-     * records the caller and returns true; the hook must then return.
-     */
-    public boolean recordExitCall() {
-        Map<Thread, StackTraceElement[]> stacks = Thread.getAllStackTraces();
-        if (findCaller(stacks, "java.lang.Terminator$1", "handle") != null) {
-            return false;
-        }
+    /** Call this from a shutdown hook if job code has called {@code System.exit}. */
+    public void recordExitCall() {
         // The stacks of virtual threads are not among these.
-        crashRecord.recordExitCall(findCaller(stacks, "java.lang.Shutdown", "runHooks"));
-        Thread.ofPlatform()
-                .daemon()
-                .start(
-                        () -> {
-                            // A shutdown hook of job code may never return.
-                            LockSupport.parkNanos(SHUTDOWN_HOOK_TIMEOUT.toNanos());
-                            Runtime.getRuntime().halt(RESTART_EXIT_STATUS);
-                        });
-        return true;
+        crashRecord.recordExitCall(
+                Thread.getAllStackTraces().entrySet().stream()
+                        .filter(
+                                stack ->
+                                        Arrays.stream(stack.getValue())
+                                                .anyMatch(Supervisor::runsHooks))
+                        .map(Map.Entry::getKey)
+                        .findFirst()
+                        .orElse(null));
+        JvmShutdown.scheduleHalt(RESTART_EXIT_STATUS);
     }
 
-    private static @Nullable Thread findCaller(
-            Map<Thread, StackTraceElement[]> stacks, String className, String methodName) {
-        for (Map.Entry<Thread, StackTraceElement[]> stack : stacks.entrySet()) {
-            if (Arrays.stream(stack.getValue())
-                    .anyMatch(
-                            frame ->
-                                    frame.getClassName().equals(className)
-                                            && frame.getMethodName().equals(methodName))) {
-                return stack.getKey();
-            }
-        }
-        return null;
+    private static boolean runsHooks(StackTraceElement frame) {
+        return frame.getClassName().equals("java.lang.Shutdown")
+                && frame.getMethodName().equals("runHooks");
     }
 }
