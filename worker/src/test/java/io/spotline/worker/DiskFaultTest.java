@@ -36,6 +36,8 @@ class DiskFaultTest extends TestCluster {
         TaskFailed failure = node.session().awaitEvent(TASK_FAILED).getTaskFailed();
         assertThat(failure.getAttemptId()).isEqualTo(task.getAttemptId());
         assertThat(failure.getKind()).isEqualTo(expectedKind);
+        assertThat(failure.getRequiredDiskBytes() > BUDGET_BYTES)
+                .isEqualTo(expectedKind == FAILURE_KIND_WORKER);
         assertThat(failure.getFailure().getMessage())
                 .contains("temporaryBytes", "diskBudgetBytes=" + BUDGET_BYTES);
     }
@@ -64,7 +66,7 @@ class DiskFaultTest extends TestCluster {
     }
 
     @Test
-    void abortsOnlyTheJobWithTheMostTemporaryBytes() throws Exception {
+    void finishesTheOldestAttemptThatFits() throws Exception {
         Node node =
                 startNode(
                         config ->
@@ -80,9 +82,9 @@ class DiskFaultTest extends TestCluster {
         node.session()
                 .sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart).addTasks(small));
 
-        awaitBudgetFailure(node, large, FAILURE_KIND_WORKER);
+        awaitBudgetFailure(node, small.build(), FailureKind.FAILURE_KIND_PREEMPTED);
         Files.createFile(directory.resolve("gate"));
-        assertThat(awaitSuccess(node.session()).getKey()).isEqualTo(small.getKey());
+        assertThat(awaitSuccess(node.session()).getKey()).isEqualTo(large.getKey());
     }
 
     @ParameterizedTest

@@ -195,6 +195,15 @@ class TaskTest extends TestCluster {
     }
 
     @Test
+    void reportsAnExceptionOfDefineAsRetryable() throws Exception {
+        changeDefinition(definition -> definition.removeArguments("input"));
+        Node node = startNode();
+        leaseTask(node, createSourceTask(0, LINES));
+        assertThat(awaitFailure(node, FAILURE_KIND_TASK).getFailure().getMessage())
+                .contains("input");
+    }
+
+    @Test
     void rejectsJarWithAnotherHash() throws Exception {
         flipBit(getJarFile());
         Node node = startNode();

@@ -1,6 +1,7 @@
 package io.spotline.execution.plan;
 
 import io.spotline.api.Job;
+import io.spotline.execution.DefinitionMismatchException;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
@@ -97,12 +98,16 @@ public final class PlannedJob implements LoadedJob {
                                         CapturedValues.digestState(
                                                 job.getClass(), graph.listOperatorFunctions()));
                 case DefinitionContext.Worker(JobStart start) -> {
-                    checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
-                    unverifiedOperatorNames =
-                            CapturedValues.checkState(
-                                    job.getClass(),
-                                    graph.listOperatorFunctions(),
-                                    start.getGraph().getCapturedState());
+                    try {
+                        checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
+                        unverifiedOperatorNames =
+                                CapturedValues.checkState(
+                                        job.getClass(),
+                                        graph.listOperatorFunctions(),
+                                        start.getGraph().getCapturedState());
+                    } catch (IllegalArgumentException difference) {
+                        throw new DefinitionMismatchException(difference);
+                    }
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
                 }
             }

@@ -171,6 +171,11 @@ public final class FleetController {
         return hasReport || recordedState.getPriceLevelsCount() > 0;
     }
 
+    boolean hasStartingMachines() {
+        return poolsByName.keySet().stream()
+                .anyMatch(pool -> ledger.countStartingMachines(pool, getNowSeconds()) > 0);
+    }
+
     /**
      * Orders launches, and returns the number of registered workers to keep in each pool. It
      * returns no pool while the driver is silent, because released workers would not return.

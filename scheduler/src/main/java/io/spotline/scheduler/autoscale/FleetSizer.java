@@ -5,6 +5,7 @@ import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -30,6 +31,7 @@ public final class FleetSizer {
     private final Outbox outbox;
     private final WorkerRetirement retirement;
     private final FleetController controller;
+    private final ExpectedWorkers expectedWorkers;
 
     private @Nullable InputPhase inputPhase;
     private double slotsPerWorker = 1;
@@ -51,7 +53,9 @@ public final class FleetSizer {
             Fleet fleet,
             WorkerRetirement retirement,
             FleetController controller,
+            ExpectedWorkers expectedWorkers,
             Outbox outbox) {
+        this.expectedWorkers = expectedWorkers;
         this.config = config;
         this.jobsById = jobsById;
         this.fleet = fleet;
@@ -143,6 +147,8 @@ public final class FleetSizer {
         } else if (isDemandKnown) {
             retirement.adjustRetirements(usableWorkerCount, this::isDispensable);
         }
+        expectedWorkers.recordTarget(
+                usableWorkerCount, countActiveWorkers(), controller.hasStartingMachines());
         if (isWaitingForStore) {
             retirement.cancelNewAttempts(readingStages);
         }

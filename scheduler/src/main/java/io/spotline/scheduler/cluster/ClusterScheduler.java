@@ -106,7 +106,7 @@ public final class ClusterScheduler implements Scheduler {
             }
             case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
             case SchedulerEvent.StoreReachabilityChanged(boolean reachable) -> {
-                components.stalls.setStoreReachable(reachable);
+                components.outages.isStoreReachable = reachable;
                 components.health.recordLeaderStoreAccess(reachable);
             }
         }
@@ -121,6 +121,7 @@ public final class ClusterScheduler implements Scheduler {
         if (!hasStarted) {
             hasStarted = true;
             components.ledger.startLog();
+            components.expectedWorkers.inheritFleet(recordedFleet);
             long nowMicros = outbox.getNowMicros();
             schedulerId = nowMicros * 31 + config.leaderEpoch();
             components.estimator.resumeObservation(nowMicros);
@@ -396,7 +397,7 @@ public final class ClusterScheduler implements Scheduler {
         List<JobRun> activeJobs = new ArrayList<>();
         List<JobRun> runningJobs = new ArrayList<>();
         for (JobRun job : jobsById.values()) {
-            boolean hasEnoughWorkers = components.stalls.hasEnoughWorkers(job);
+            boolean hasEnoughWorkers = components.outages.hasEnoughWorkers(job);
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
                 components.stalls.updateStallReason(job);
             }
@@ -451,8 +452,11 @@ public final class ClusterScheduler implements Scheduler {
         }
 
         for (JobRun job : jobsById.values()) {
-            CapacityCheck.findFailure(job, components.fleet, nowMicros)
-                    .ifPresent(failure -> components.progress.failJob(job, failure));
+            if (!components.outages.affectsJob(job)
+                    && !components.expectedWorkers.isMissingWorkerSince(nowMicros)) {
+                CapacityCheck.findFailure(job, components.fleet, nowMicros)
+                        .ifPresent(failure -> components.progress.failJob(job, failure));
+            }
             components.stalls.updateStallReason(job);
             components.attempts.cancelUnneededAttempts(job);
             components.accountant.sampleTimeline(
@@ -474,7 +478,11 @@ public final class ClusterScheduler implements Scheduler {
         if (components.fleet.getWorkerCount() < recordedFleet.getWorkerIdsCount()) {
             proposeAccounting();
         }
-        FleetChanged.Builder record = FleetChanged.newBuilder();
+        components.expectedWorkers.removeExpiredLosses(jobsById.values());
+        FleetChanged.Builder record =
+                FleetChanged.newBuilder()
+                        .addAllUnreplacedWorkerIds(
+                                components.expectedWorkers.getUnreplacedWorkerIds());
         components.fleet.getWorkers().forEach(worker -> record.addWorkerIds(worker.id));
         recordedFleet = record.build();
         uncommittedJoins.add(

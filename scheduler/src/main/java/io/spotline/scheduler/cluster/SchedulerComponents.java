@@ -8,6 +8,7 @@ import io.spotline.scheduler.dispatch.AttemptClassifier;
 import io.spotline.scheduler.dispatch.AttemptSplitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.FailureHandler;
+import io.spotline.scheduler.dispatch.FailureRule;
 import io.spotline.scheduler.dispatch.GapDispatcher;
 import io.spotline.scheduler.dispatch.HangBreaker;
 import io.spotline.scheduler.dispatch.LeaseManager;
@@ -38,8 +39,10 @@ import io.spotline.scheduler.progress.StageReuser;
 import io.spotline.scheduler.report.Accountant;
 import io.spotline.scheduler.report.Forecaster;
 import io.spotline.scheduler.report.StallDetector;
+import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.stripe.GridPlacement;
 import io.spotline.scheduler.stripe.ShardAdoption;
@@ -56,6 +59,8 @@ import java.util.Map;
 /** Creates and connects the components to which a {@link ClusterScheduler} routes its events. */
 final class SchedulerComponents {
     final Fleet fleet;
+    final Outages outages;
+    final ExpectedWorkers expectedWorkers;
     final Lineage lineage = new Lineage();
     final RevocationEstimator estimator;
     final StoreBandwidthEstimator bandwidth = new StoreBandwidthEstimator();
@@ -97,6 +102,8 @@ final class SchedulerComponents {
 
     SchedulerComponents(SchedulerConfig config, Map<Long, JobRun> jobsById, Outbox outbox) {
         fleet = new Fleet(config.slotSampleFactor());
+        outages = new Outages(config.minWorkerCount(), fleet);
+        expectedWorkers = new ExpectedWorkers(config.autoscaling().workerStartupTime(), outbox);
         estimator = new RevocationEstimator(fleet);
         copyCosts = new CopyCostEstimator(fleet);
         locations = new LocationPublisher(outbox);
@@ -105,7 +112,7 @@ final class SchedulerComponents {
 
         accountant = new Accountant(jobsById.values(), fleet, outbox);
         forecaster = new Forecaster(config.autoscaling(), fleet, accountant, copyCosts, outbox);
-        stalls = new StallDetector(config.minWorkerCount(), fleet, outbox);
+        stalls = new StallDetector(outages, fleet, outbox);
 
         CopyPlacement placement = new CopyPlacement(fleet, estimator, accountant);
         copyBatcher = new CopyBatcher(fleet, outbox);
@@ -141,6 +148,8 @@ final class SchedulerComponents {
                         catalog,
                         checkpoints,
                         storeCopier,
+                        outages,
+                        expectedWorkers,
                         outbox);
         retainedJobs = new RetainedJobs(fleet, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
@@ -151,7 +160,13 @@ final class SchedulerComponents {
 
         storeCopyPolicy = new StoreCopyPolicy(fleet, planner, bandwidth, outbox);
         health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
-        FailureHandler failures = new FailureHandler(fleet, progress, health, outbox);
+        FailureHandler failures =
+                new FailureHandler(
+                        fleet,
+                        progress,
+                        health,
+                        new FailureRule(fleet, outages, expectedWorkers),
+                        outbox);
         verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
@@ -202,6 +217,7 @@ final class SchedulerComponents {
                         catalog,
                         failures,
                         health,
+                        expectedWorkers,
                         outbox);
         jvms = new JvmAllocator(jobsById, fleet, outbox);
         WorkerRetirement retirement = new WorkerRetirement(fleet, attempts, lifecycle, outbox);
@@ -213,6 +229,8 @@ final class SchedulerComponents {
                         estimator,
                         accountant,
                         outbox);
-        sizer = new FleetSizer(config, jobsById, fleet, retirement, controller, outbox);
+        sizer =
+                new FleetSizer(
+                        config, jobsById, fleet, retirement, controller, expectedWorkers, outbox);
     }
 }

@@ -3,8 +3,8 @@ package io.spotline.scheduler.dispatch;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
-import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.protocol.message.TaskFailed;
 import io.spotline.scheduler.health.HealthMonitor;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.state.Attempt;
@@ -14,63 +14,57 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFailures;
+import io.spotline.scheduler.state.TaskFault;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each class of failure its response.
- *
- * <ul>
- *   <li>The task's own: a retry on another worker; the third worker fails the job.
- *   <li>The worker's: a retry on another worker; the job fails if no worker can run the task.
- *   <li>The store's, or a preemption: retries with backoff while the job is reported as stalled.
- *   <li>A revocation: a retry, which never counts.
- * </ul>
+ * Retries failed attempts, on other workers and with backoff. A failure that the job may have
+ * caused is a {@link TaskFault}, and {@link FailureRule} decides whether those fail the job.
+ * Failures of a worker or of the store, preemptions and revocations never do.
  *
  * <p>{@link HealthMonitor} is told of a worker that fails tasks which others then finish.
  */
 public final class FailureHandler {
-    private static final int MAX_TASK_FAULT_COUNT = 3;
-    private static final int MIN_WORKER_FAULT_COUNT = 6;
+    /** After this many failures in a row, a worker stays quarantined even if no other is left. */
+    private static final int MAX_QUARANTINED_FAILURE_COUNT = 6;
 
-    /** Worker faults fail a job once they have lasted this long, and this fraction of its age. */
-    private static final long MIN_WORKER_FAULT_MICROS = 15_000_000;
-
-    private static final double WORKER_FAULT_AGE_FRACTION = 0.05;
-    private static final long MAX_QUARANTINE_WAIT_MICROS = 300_000_000;
     private static final long MIN_BACKOFF_MICROS = 50_000;
     private static final long MAX_BACKOFF_MICROS = 10_000_000;
 
     /** Longer than a crashed worker needs to restart and to report the task that crashed it. */
     private static final long REPEATED_LOSS_DELAY_MICROS = 3_000_000;
 
-    /** The machines that have left within about {@link #MIN_WORKER_FAULT_MICROS}. */
-    private final Map<String, Long> lossMicrosByMachineId = new HashMap<>();
-
+    private final FailureRule rule;
     private final Fleet fleet;
     private final JobProgress progress;
     private final HealthMonitor health;
     private final Outbox outbox;
 
-    public FailureHandler(Fleet fleet, JobProgress progress, HealthMonitor health, Outbox outbox) {
+    public FailureHandler(
+            Fleet fleet,
+            JobProgress progress,
+            HealthMonitor health,
+            FailureRule rule,
+            Outbox outbox) {
+        this.rule = rule;
         this.health = health;
         this.fleet = fleet;
         this.progress = progress;
         this.outbox = outbox;
     }
 
-    public void recordFailure(Attempt attempt, FailureKind kind, Failure failure) {
+    public void recordFailure(Attempt attempt, TaskFailed result) {
+        FailureKind kind = result.getKind();
+        Failure failure = result.getFailure();
         Task task = attempt.task;
         WorkerState worker = attempt.worker;
         JobRun job = task.stage.job;
         outbox.logMessage(job.id, task + " failed on " + worker + ": " + failure.getMessage());
-        // A revocation also signals the commands that a task has started.
-        if (kind == FailureKind.FAILURE_KIND_CANCELLED
-                || (kind == FailureKind.FAILURE_KIND_TASK && worker.isDraining)) {
+        if (kind == FailureKind.FAILURE_KIND_CANCELLED) {
             return;
         }
         TaskFailures failures = getFailures(task);
@@ -84,104 +78,57 @@ public final class FailureHandler {
             return;
         }
         workerFailures.failedStages.add(task.stage);
-        switch (kind) {
-            case FAILURE_KIND_FATAL ->
-                    failJob(task, failure, failures.taskFaults.addRange(attempt.range));
-            case FAILURE_KIND_TASK -> countTaskFault(task, attempt.range, worker, failure);
-            case FAILURE_KIND_WORKER -> countWorkerFault(task, worker, failure);
-            default -> {}
+        if (kind == FailureKind.FAILURE_KIND_WORKER) {
+            failures.retryMicros = computeBackoffEnd(failures.workerFaultCount++);
         }
-    }
-
-    private void countTaskFault(
-            Task task, PositionRange range, WorkerState worker, Failure failure) {
-        TaskFailures failures = getFailures(task);
-        int faultCount = failures.taskFaults.addRange(range);
-        if (failures.taskFaultMachineIds.isEmpty()) {
-            failures.firstTaskFaultMicros = outbox.getNowMicros();
+        if (kind != FailureKind.FAILURE_KIND_STORE) {
+            job.failedMachineIds.add(worker.machineId);
         }
-        failures.taskFaultMachineIds.add(worker.machineId);
-        task.stage.job.failedMachineIds.add(worker.machineId);
-        // After a loss, only a broken worker may remain until the replacements register.
-        boolean expectsWorkers =
-                (fleet.hasShrunk() || task.stage.job.counters.getLeaderChangeCount() > 0)
-                        && (isRecent(failures.firstTaskFaultMicros)
-                                || hasLostUntriedMachine(failures));
-        // Repeated faults on one worker can be that worker's own.
-        boolean isConfirmed =
-                failures.taskFaultMachineIds.size() >= MAX_TASK_FAULT_COUNT
-                        || (!expectsWorkers
-                                && !awaitsQuarantinedWorker(task, failures.firstTaskFaultMicros)
-                                && fleet.streamCandidates(task.stage)
-                                        .allMatch(
-                                                other ->
-                                                        failures.taskFaultMachineIds.contains(
-                                                                other.machineId)));
-        if (faultCount >= MAX_TASK_FAULT_COUNT && isConfirmed) {
-            failJob(task, failure, faultCount);
-        }
-    }
-
-    private boolean isRecent(long timeMicros) {
-        return outbox.getNowMicros() - timeMicros < MIN_WORKER_FAULT_MICROS;
-    }
-
-    private boolean hasLostUntriedMachine(TaskFailures failures) {
-        return lossMicrosByMachineId.entrySet().stream()
-                .anyMatch(
-                        loss ->
-                                isRecent(loss.getValue())
-                                        && !failures.taskFaultMachineIds.contains(loss.getKey()));
-    }
-
-    public void removeWorker(WorkerState worker) {
-        lossMicrosByMachineId.values().removeIf(lossMicros -> !isRecent(lossMicros));
-        lossMicrosByMachineId.put(worker.machineId, outbox.getNowMicros());
-    }
-
-    private void countWorkerFault(Task task, WorkerState worker, Failure failure) {
-        TaskFailures failures = getFailures(task);
-        long nowMicros = outbox.getNowMicros();
-        if (failures.workerFaultCount == 0) {
-            failures.firstWorkerFaultMicros = nowMicros;
-        }
-        failures.retryMicros = computeBackoffEnd(failures.workerFaultCount++);
-        double timeoutMicros =
-                Math.max(
-                        MIN_WORKER_FAULT_MICROS,
-                        WORKER_FAULT_AGE_FRACTION * (nowMicros - task.stage.job.submittedMicros));
-        failures.workerFaultCountsByMachineId.merge(worker.machineId, 1, Integer::sum);
-        task.stage.job.failedMachineIds.add(worker.machineId);
-        // One worker may be broken, so its faults do not count while there is another.
-        boolean hasOtherWorker =
-                awaitsQuarantinedWorker(task, failures.firstWorkerFaultMicros)
-                        || fleet.streamCandidates(task.stage)
-                                .anyMatch(other -> !other.machineId.equals(worker.machineId));
-        int ignoredFaultCount =
-                hasOtherWorker
-                        ? Collections.max(failures.workerFaultCountsByMachineId.values())
-                        : 0;
-        if (failures.workerFaultCount - ignoredFaultCount >= MIN_WORKER_FAULT_COUNT
-                && nowMicros - failures.firstWorkerFaultMicros >= timeoutMicros) {
-            String message = "no worker can run " + task + ": ";
-            failJob(
+        TaskFault.Kind faultKind =
+                switch (kind) {
+                    case FAILURE_KIND_FATAL -> TaskFault.Kind.FATAL;
+                    case FAILURE_KIND_TASK -> TaskFault.Kind.ERROR;
+                    default ->
+                            result.getExceedsDiskBudget()
+                                    ? classifyDiskFault(job, worker, result.getRequiredDiskBytes())
+                                    : null;
+                };
+        if (faultKind != null) {
+            String prefix = result.getExceedsDiskBudget() ? "no worker can run " + task + ": " : "";
+            recordFault(
                     task,
-                    failure.toBuilder().setMessage(message + failure.getMessage()).build(),
-                    failures.workerFaultCount);
+                    new TaskFault(faultKind, worker, attempt.range, outbox.getNowMicros()),
+                    failure.toBuilder().setMessage(prefix + failure.getMessage()).build());
         }
     }
 
-    /** Returns whether a worker that may not run {@code task} now might still come to finish it. */
-    private boolean awaitsQuarantinedWorker(Task task, long firstFaultMicros) {
-        return outbox.getNowMicros() - firstFaultMicros < MAX_QUARANTINE_WAIT_MICROS
-                && (fleet.hasRestartingWorker
-                        || fleet.getWorkers().stream()
-                                .anyMatch(
-                                        worker ->
-                                                worker.canHoldTask(task.stage)
-                                                        && (!worker.isHealthy()
-                                                                || !fleet.mayRunStage(
-                                                                        worker, task.stage))));
+    /** Returns null if the attempt might fit once other jobs have ended. */
+    private static TaskFault.@Nullable Kind classifyDiskFault(
+            JobRun job, WorkerState worker, long requiredBytes) {
+        if (requiredBytes > worker.diskBudgetBytes) {
+            return TaskFault.Kind.EXCEEDS_EMPTY_DISK;
+        }
+        if (!worker.holdsOnlyDataOf(job)) {
+            return null;
+        }
+        return requiredBytes > worker.diskBudgetBytes / 2
+                ? TaskFault.Kind.LARGE_TASK_ON_FULL_DISK
+                : TaskFault.Kind.SMALL_TASK_ON_FULL_DISK;
+    }
+
+    private void recordFault(Task task, TaskFault fault, Failure failure) {
+        if (!rule.acceptsFault(fault.worker())) {
+            return;
+        }
+        List<TaskFault> faults = getFailures(task).addFault(fault, task.stage.job);
+        if (rule.isConclusive(task, faults)) {
+            progress.failJob(
+                    task.stage.job,
+                    failure.toBuilder()
+                            .setStageName(task.stage.plan.getName())
+                            .setAttemptCount(faults.size())
+                            .build());
+        }
     }
 
     private long computeBackoffEnd(int failureCount) {
@@ -193,7 +140,7 @@ public final class FailureHandler {
     public void recordLoss(Attempt attempt) {
         if (attempt.getSlotMicros(outbox.getNowMicros()) < REPEATED_LOSS_DELAY_MICROS
                 && getFailures(attempt.task).earlyLosses.addRange(attempt.range)
-                        >= MAX_TASK_FAULT_COUNT) {
+                        >= FailureRule.MIN_FAULT_COUNT) {
             getFailures(attempt.task).retryMicros =
                     outbox.getNowMicros() + REPEATED_LOSS_DELAY_MICROS;
         }
@@ -217,10 +164,11 @@ public final class FailureHandler {
                 task.stage.plan.hasSource() && task.stage.sourceBytes > 0
                         ? task.stage.plan.getSource().getTasks(task.index).getSplits(0).getUri()
                         : "partition " + task.index;
-        countTaskFault(
+        task.stage.job.failedMachineIds.add(worker.machineId);
+        recordFault(
                 task,
-                Positions.WHOLE_TASK,
-                worker,
+                new TaskFault(
+                        TaskFault.Kind.ERROR, worker, Positions.WHOLE_TASK, outbox.getNowMicros()),
                 Failure.newBuilder()
                         .setMessage(message + " during " + task)
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))
@@ -230,6 +178,7 @@ public final class FailureHandler {
 
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
+        job.lastResultMicros = outbox.getNowMicros();
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =
                 job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);
@@ -270,7 +219,7 @@ public final class FailureHandler {
                 || workerFailures.backoffEndMicros <= outbox.getNowMicros()
                 // A quarantine must not stop a job whose other workers are gone.
                 || (workerFailures.backoffEndMicros > outbox.getNowMicros() + MAX_BACKOFF_MICROS
-                        && workerFailures.failureCount < MIN_WORKER_FAULT_COUNT
+                        && workerFailures.failureCount < MAX_QUARANTINED_FAILURE_COUNT
                         && fleet.streamCandidates(stage).allMatch(failuresByWorker::containsKey));
     }
 
@@ -308,15 +257,6 @@ public final class FailureHandler {
         boolean hasFailedStage =
                 workerFailures != null && workerFailures.failedStages.contains(task.stage);
         return (hasFailedStage ? 2 : 0) + failures.countsByWorker.getOrDefault(worker, 0);
-    }
-
-    private void failJob(Task task, Failure failure, int attemptCount) {
-        progress.failJob(
-                task.stage.job,
-                failure.toBuilder()
-                        .setStageName(task.stage.plan.getName())
-                        .setAttemptCount(attemptCount)
-                        .build());
     }
 
     private static TaskFailures getFailures(Task task) {

@@ -292,11 +292,13 @@ public final class WorkerEvents {
         } else if (!(result.getOutOfMemory() && divisions.handleOutOfMemory(attempt))) {
             boolean isPreempted =
                     result.getExceedsDiskBudget()
+                            && result.getRequiredDiskBytes() <= worker.diskBudgetBytes
                             && reclaimer.reserveSpace(attempt.task.stage, worker);
             failures.recordFailure(
                     attempt,
-                    isPreempted ? FailureKind.FAILURE_KIND_PREEMPTED : result.getKind(),
-                    result.getFailure());
+                    isPreempted
+                            ? result.toBuilder().setKind(FailureKind.FAILURE_KIND_PREEMPTED).build()
+                            : result);
         }
     }
 

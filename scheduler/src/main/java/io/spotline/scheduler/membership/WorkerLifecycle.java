@@ -13,6 +13,7 @@ import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.report.Accountant;
 import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -53,6 +54,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     private final PartitionCatalog catalog;
     private final FailureHandler failures;
     private final HealthMonitor health;
+    private final ExpectedWorkers expectedWorkers;
     private final Outbox outbox;
     private int forwarderCursor;
 
@@ -71,7 +73,9 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
             PartitionCatalog catalog,
             FailureHandler failures,
             HealthMonitor health,
+            ExpectedWorkers expectedWorkers,
             Outbox outbox) {
+        this.expectedWorkers = expectedWorkers;
         this.jobsById = jobsById;
         this.fleet = fleet;
         this.attempts = attempts;
@@ -103,6 +107,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
             removeWorker(previous);
         }
         WorkerState worker = fleet.addWorker(registration, outbox.getNowMicros());
+        expectedWorkers.recordRegistration(previousId);
         Long lossMicros = lossTimesByWorkerId.remove(previousId);
         if (lossMicros != null) {
             estimator.retractLoss(previousId);
@@ -146,13 +151,13 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         } else {
             recordRevocation(worker.id, worker.pool, isDrained, worker.toString());
             lossTimesByWorkerId.put(worker.id, outbox.getNowMicros());
+            expectedWorkers.recordLoss(worker.id);
         }
         if (lossTimesByWorkerId.size() > MAX_REMEMBERED_LOSSES) {
             lossTimesByWorkerId.pollFirstEntry();
         }
         fleet.removeWorker(worker);
         health.removeWorker(worker);
-        failures.removeWorker(worker);
         accountant.updateRates();
         locations.removeWorker(worker);
         jobsById.values().forEach(job -> job.failuresByWorker.remove(worker));
@@ -200,6 +205,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     public void startDrain(WorkerState worker, RevocationNotice notice) {
         if (!worker.isDraining || (worker.isRetiring && !worker.isReleased)) {
 
+            worker.noticeMicros = outbox.getNowMicros();
             fleet.markDraining(worker, outbox.getNowMicros() + notice.getRemainingMicros());
             evacuateWorker(worker);
             cancelAttempts(

@@ -9,8 +9,10 @@ import io.spotline.protocol.message.StageResolved;
 import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
@@ -49,6 +51,8 @@ public final class StageReuser {
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final StoreCopier storeCopier;
+    private final Outages outages;
+    private final ExpectedWorkers expectedWorkers;
     private final Outbox outbox;
 
     public StageReuser(
@@ -59,7 +63,11 @@ public final class StageReuser {
             PartitionCatalog catalog,
             CheckpointTransfers checkpoints,
             StoreCopier storeCopier,
+            Outages outages,
+            ExpectedWorkers expectedWorkers,
             Outbox outbox) {
+        this.outages = outages;
+        this.expectedWorkers = expectedWorkers;
         this.jobsById = jobsById;
         this.fleet = fleet;
         this.lineage = lineage;
@@ -179,6 +187,11 @@ public final class StageReuser {
                             || !check.repliedWorkers.containsAll(fleet.getWorkers()))) {
                 return false;
             }
+            job.reuse.stallReason = describeAwaitedProgram(job, check);
+            if (!job.reuse.stallReason.isEmpty()) {
+                check.deadlineMicros = outbox.getNowMicros() + REPLY_TIMEOUT_MICROS;
+                return false;
+            }
             startJob(job, check);
         }
         // A copy that was on its way must not take the place of the rebuild.
@@ -189,6 +202,24 @@ public final class StageReuser {
             outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setReuseChecked(check.record));
         }
         return check.pendingSamples.isEmpty();
+    }
+
+    /** Returns "" unless a stage's programs differ on all workers so far, and others may follow. */
+    private String describeAwaitedProgram(JobRun job, Check check) {
+        boolean expectsWorkers =
+                outages.affectsJob(job)
+                        || expectedWorkers.isMissingWorkerSince(outbox.getNowMicros());
+        if (!job.reuse.isUnchecked || !expectsWorkers) {
+            return "";
+        }
+        return job.reuse.stageIndexes.stream()
+                .filter(index -> !check.confirmedStageIndexes.get(index))
+                .findFirst()
+                .map(
+                        index ->
+                                "no registered worker has the unchanged programs and files of the reused "
+                                        + job.stages.get(index))
+                .orElse("");
     }
 
     private void startJob(JobRun job, Check check) {

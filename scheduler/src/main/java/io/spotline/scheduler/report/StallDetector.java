@@ -2,6 +2,7 @@ package io.spotline.scheduler.report;
 
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
@@ -11,28 +12,14 @@ public final class StallDetector {
     /** A worker with this many failures of a job in a row is not usable for it. */
     private static final int FAILING_WORKER_THRESHOLD = 5;
 
-    private final int defaultMinWorkerCount;
+    private final Outages outages;
     private final Fleet fleet;
     private final Outbox outbox;
-    private boolean isStoreReachable = true;
 
-    public StallDetector(int defaultMinWorkerCount, Fleet fleet, Outbox outbox) {
-        this.defaultMinWorkerCount = defaultMinWorkerCount;
+    public StallDetector(Outages outages, Fleet fleet, Outbox outbox) {
+        this.outages = outages;
         this.fleet = fleet;
         this.outbox = outbox;
-    }
-
-    public void setStoreReachable(boolean isReachable) {
-        isStoreReachable = isReachable;
-    }
-
-    public boolean hasEnoughWorkers(JobRun job) {
-        return fleet.getWorkerCount() >= getMinWorkerCount(job);
-    }
-
-    private int getMinWorkerCount(JobRun job) {
-        int jobSetting = job.submission.getOptions().getMinWorkerCount();
-        return Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount);
     }
 
     public void updateStallReason(JobRun job) {
@@ -45,13 +32,11 @@ public final class StallDetector {
     }
 
     public String findStallReason(JobRun job) {
-        if (fleet.getWorkerCount() < getMinWorkerCount(job)) {
-            return fleet.getWorkerCount()
-                    + " workers are up, fewer than the minimum of "
-                    + getMinWorkerCount(job);
+        if (outages.affectsJob(job)) {
+            return outages.describeOutage(job);
         }
-        if (!isStoreReachable) {
-            return "the object store is unreachable";
+        if (!job.reuse.stallReason.isEmpty()) {
+            return job.reuse.stallReason;
         }
         String shortage = CapacityCheck.findStallReason(job, fleet);
         if (!shortage.isEmpty()) {

@@ -31,7 +31,7 @@ public final class Fleet {
 
     private final int slotSampleFactor;
     private int slotCount;
-    private int maxWorkerCount;
+
     private int registrationCount;
     private int heavyAttemptCount;
 
@@ -64,7 +64,6 @@ public final class Fleet {
 
     public void removeWorker(WorkerState worker) {
         worker.isRegistered = false;
-        maxWorkerCount = Math.max(maxWorkerCount, workersById.size());
         workersById.remove(worker.id);
         workersByLoad.remove(worker);
         backoffWorkers.remove(worker);
@@ -99,11 +98,6 @@ public final class Fleet {
 
     public int getWorkerCount() {
         return workersById.size();
-    }
-
-    /** Returns whether more workers have been registered at an earlier time. */
-    public boolean hasShrunk() {
-        return workersById.size() < maxWorkerCount;
     }
 
     public int getSlotCount() {
@@ -182,10 +176,14 @@ public final class Fleet {
     }
 
     /**
-     * Returns whether the size of {@code worker}, and its access to the store, suit {@code stage}.
+     * Returns whether the health of {@code worker}, its size and its access to the store suit
+     * {@code stage}. Leases, failures, stall reports and the allocation of JVMs all use this
+     * predicate.
      */
     public boolean mayRunStage(WorkerState worker, StageRun stage) {
-        return worker.canHoldTask(stage) && (mayUseStore(worker) || !stage.needsStoreAccess());
+        return worker.isHealthy()
+                && worker.canHoldTask(stage)
+                && (mayUseStore(worker) || !stage.needsStoreAccess());
     }
 
     /** Returns the workers that accept data and may run {@code stage}, least loaded first. */

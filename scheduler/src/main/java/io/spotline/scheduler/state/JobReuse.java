@@ -23,6 +23,9 @@ public final class JobReuse {
     /** Whether the job waits for the workers to report the files that they have retained. */
     public boolean isAwaitingFiles;
 
+    /** Not empty while the check of a stage's programs waits for further workers. */
+    public String stallReason = "";
+
     /** Whether the commit must wait, because no {@code reuse_checked} record has been proposed. */
     public boolean isUnchecked;
 

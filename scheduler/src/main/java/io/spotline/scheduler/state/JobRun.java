@@ -133,6 +133,9 @@ public final class JobRun {
 
     public String stallReason = "";
 
+    /** When an attempt last succeeded. */
+    public long lastResultMicros;
+
     public JobRun(long id, JobSubmitted submission, long submittedMicros) {
         this.id = id;
         this.submission = submission;

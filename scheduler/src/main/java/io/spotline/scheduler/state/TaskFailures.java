@@ -15,15 +15,8 @@ public final class TaskFailures {
     /** A restarted worker reports a crash to every leader that it registers with. */
     public final Set<Long> crashedAttemptIds = new HashSet<>();
 
-    public final FailedRanges taskFaults = new FailedRanges();
-
-    /** A broken worker that restarts gets a new worker id, and by default a new port. */
-    public final Set<String> taskFaultMachineIds = new HashSet<>();
-
-    public long firstTaskFaultMicros;
+    private final List<TaskFault> faults = new ArrayList<>();
     public int workerFaultCount;
-    public final Map<String, Integer> workerFaultCountsByMachineId = new HashMap<>();
-    public long firstWorkerFaultMicros;
 
     /**
      * Attempts that ended with their worker soon after their start: by a revocation, or by a crash.
@@ -36,6 +29,25 @@ public final class TaskFailures {
     /** The task is not leased before this time. */
     public long retryMicros;
 
+    /**
+     * Adds {@code fault} of {@code job}, and returns those that can have the same cause, oldest
+     * first.
+     */
+    public List<TaskFault> addFault(TaskFault fault, JobRun job) {
+        faults.removeIf(other -> other.isRetracted(job));
+        faults.add(fault);
+        return faults.stream()
+                .filter(
+                        other ->
+                                other.kind() == fault.kind()
+                                        && hasOverlap(other.range(), fault.range()))
+                .toList();
+    }
+
+    private static boolean hasOverlap(PositionRange left, PositionRange right) {
+        return left.getFirst() < right.getEnd() && right.getFirst() < left.getEnd();
+    }
+
     /** The ranges of failed attempts. All those that one bad record has failed overlap. */
     public static final class FailedRanges {
         private final List<PositionRange> ranges = new ArrayList<>();
@@ -45,13 +57,7 @@ public final class TaskFailures {
          */
         public int addRange(PositionRange range) {
             ranges.add(range);
-            return (int)
-                    ranges.stream()
-                            .filter(
-                                    other ->
-                                            other.getFirst() < range.getEnd()
-                                                    && range.getFirst() < other.getEnd())
-                            .count();
+            return (int) ranges.stream().filter(other -> hasOverlap(other, range)).count();
         }
     }
 }

@@ -66,6 +66,9 @@ public final class WorkerState {
     public long lastReportMicros;
     public long revocationMicros;
 
+    /** When the leader received the worker's revocation notice. */
+    public long noticeMicros = Long.MAX_VALUE;
+
     /** The slots of the attempts that are not blocked; see {@link HeavyLoad#addAttempts}. */
     public int load;
 
@@ -193,6 +196,13 @@ public final class WorkerState {
         storedBytes = 0;
         outputPieceBytes = 0;
         partitions.forEach(partition -> countBytes(partition, 1));
+    }
+
+    /** Returns whether no file, shard or attempt of another job than {@code job} uses the disk. */
+    public boolean holdsOnlyDataOf(JobRun job) {
+        return attemptsById.values().stream().allMatch(attempt -> attempt.task.stage.job == job)
+                && cells.stream().allMatch(cell -> cell.row().grid.stage.job == job)
+                && partitions.stream().allMatch(partition -> partition.stage.job == job);
     }
 
     void addShardBytes(long byteCount) {

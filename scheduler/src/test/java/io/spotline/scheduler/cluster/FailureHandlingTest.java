@@ -25,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FailureHandlingTest {
+    private static final long ARRIVAL_TIMEOUT_MICROS = 480_000_000;
+
     private final ScriptedCluster cluster = new ScriptedCluster();
 
     private void startJob(int workerCount, int taskCount) {
@@ -234,7 +236,7 @@ class FailureHandlingTest {
             cluster.advanceTime(1_000_000);
             assertThat(cluster.findFailure()).isEmpty();
         }
-        cluster.advanceTime(15_000_000);
+        cluster.advanceTime(ARRIVAL_TIMEOUT_MICROS);
         cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
 
         assertThat(cluster.findFailure()).isPresent();
@@ -255,7 +257,7 @@ class FailureHandlingTest {
         cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
 
         assertThat(cluster.findFailure()).isEmpty();
-        cluster.advanceTime(15_000_000);
+        cluster.advanceTime(ARRIVAL_TIMEOUT_MICROS);
         cluster.failTask(cluster.leases.getFirst(), FAILURE_KIND_TASK, "bwa: not found");
         assertThat(cluster.findFailure()).isPresent();
     }
@@ -298,30 +300,12 @@ class FailureHandlingTest {
     }
 
     @Test
-    void failsJobThatNoWorkerCanRun() {
-        startJob(2, 1);
-
-        failEveryLease(FAILURE_KIND_WORKER, 60);
-
-        assertThat(cluster.findFailure().orElseThrow().getMessage())
-                .contains("no worker can run partition 0", "diskBudgetBytes");
-    }
-
-    @Test
     void stallsThroughStoreOutage() {
         startJob(2, 1);
 
-        failEveryLease(FAILURE_KIND_STORE, 600);
+        cluster.failEveryLease(ScriptedCluster.createFailure(FAILURE_KIND_STORE, "timeout"), 600);
 
         assertThat(cluster.createReport().getState()).isEqualTo(JobStates.STALLED);
-    }
-
-    private void failEveryLease(FailureKind kind, int seconds) {
-        for (int step = 0; step < 10 * seconds; step++) {
-            List.copyOf(cluster.leases)
-                    .forEach(lease -> cluster.failTask(lease, kind, "exceeds diskBudgetBytes"));
-            cluster.advanceTime(100_000);
-        }
     }
 
     @Test

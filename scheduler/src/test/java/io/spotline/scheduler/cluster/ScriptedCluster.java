@@ -31,6 +31,7 @@ import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
+import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
@@ -82,6 +83,11 @@ final class ScriptedCluster {
     private long leaderEpoch = 1;
     boolean hasDefaultPipeBatches;
     int priority;
+    int minWorkerCount;
+    boolean isStoreReachable = true;
+
+    /** The settings of the next leader. */
+    AutoscalingConfig autoscaling = AutoscalingConfig.OFF;
 
     /** By stage index, for the jobs that are submitted next. */
     final Map<Integer, CommandResources> resourcesByStageIndex = new HashMap<>();
@@ -91,7 +97,7 @@ final class ScriptedCluster {
 
     private Scheduler createScheduler() {
         return new ClusterScheduler(
-                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000));
+                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000, autoscaling));
     }
 
     /** Starts a scheduler from the committed records. No worker is registered with it. */
@@ -107,7 +113,7 @@ final class ScriptedCluster {
 
     void advanceTime(long micros) {
         nowMicros += micros;
-        deliverEvent(new SchedulerEvent.StoreReachabilityChanged(true));
+        deliverEvent(new SchedulerEvent.StoreReachabilityChanged(isStoreReachable));
     }
 
     /** Commits a record that the scheduler has not proposed. */
@@ -178,6 +184,7 @@ final class ScriptedCluster {
                         .setOptions(
                                 JobOptions.newBuilder()
                                         .setPolicy(policy.getName())
+                                        .setMinWorkerCount(minWorkerCount)
                                         .setPriority(priority));
         submission.getDefinitionBuilder().setJobId(jobId).setVerifyDeterminism(verifiesDeterminism);
         commitRecord(MetadataRecord.newBuilder().setJobId(jobId).setJobSubmitted(submission));
@@ -229,13 +236,29 @@ final class ScriptedCluster {
     }
 
     void failTask(Lease lease, FailureKind kind, String message) {
+        failTask(lease, createFailure(kind, message));
+    }
+
+    void failTask(Lease lease, TaskFailed.Builder failure) {
         leases.remove(lease);
-        TaskFailed.Builder failure =
-                TaskFailed.newBuilder()
-                        .setAttemptId(lease.task().getAttemptId())
-                        .setKind(kind)
-                        .setFailure(Failure.newBuilder().setMessage(message));
-        reportEvent(lease.workerId(), WorkerEvent.newBuilder().setTaskFailed(failure));
+        reportEvent(
+                lease.workerId(),
+                WorkerEvent.newBuilder()
+                        .setTaskFailed(failure.setAttemptId(lease.task().getAttemptId())));
+    }
+
+    static TaskFailed.Builder createFailure(FailureKind kind, String message) {
+        return TaskFailed.newBuilder()
+                .setKind(kind)
+                .setFailure(Failure.newBuilder().setMessage(message));
+    }
+
+    /** Fails every attempt for {@code seconds}. */
+    void failEveryLease(TaskFailed.Builder failure, int seconds) {
+        for (int step = 0; step < 10 * seconds; step++) {
+            List.copyOf(leases).forEach(lease -> failTask(lease, failure));
+            advanceTime(100_000);
+        }
     }
 
     boolean isCommitDecided() {

@@ -6,7 +6,15 @@ import java.io.IOException;
 public final class DiskBudgetException extends IOException {
     private static final long serialVersionUID = 1;
 
-    public DiskBudgetException(String message) {
+    private final long requiredBytes;
+
+    public DiskBudgetException(String message, long requiredBytes) {
         super(message);
+        this.requiredBytes = requiredBytes;
+    }
+
+    /** Returns the size of the files that did not fit. */
+    public long getRequiredBytes() {
+        return requiredBytes;
     }
 }

@@ -93,7 +93,8 @@ public final class PartitionStore implements AutoCloseable {
         if (previousBytes > maxPreviousBytes) {
             throw new DiskBudgetException(
                     "storedBytes=%d and usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)"
-                            .formatted(byteCount, previousBytes, maxPreviousBytes + byteCount));
+                            .formatted(byteCount, previousBytes, maxPreviousBytes + byteCount),
+                    byteCount);
         }
     }
 

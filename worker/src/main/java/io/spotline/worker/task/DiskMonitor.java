@@ -7,15 +7,11 @@ import io.spotline.worker.disk.DiskBudgetException;
 import io.spotline.worker.disk.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * Keeps spill files and unfinished files within the disk budget. It measures files instead of
@@ -49,7 +45,7 @@ final class DiskMonitor {
     private boolean isRunning;
     private long temporaryBytes;
 
-    /** {@code writerSupplier} lists each job's writers in the order in which to abort them. */
+    /** {@code writerSupplier} lists the writers in the order in which to abort them. */
     DiskMonitor(
             WorkerLoop loop, PartitionStore partitions, Supplier<List<FileWriter>> writerSupplier) {
         this.loop = loop;
@@ -99,28 +95,22 @@ final class DiskMonitor {
         usages.removeIf(usage -> abortedWriters.contains(usage.writer()));
         partitions.evictCachedFiles(partitions.getBudgetBytes() - sumBytes(usages));
         long freeBytes = Math.max(0, partitions.getBudgetBytes() - partitions.getUsedBytes());
-        while (sumBytes(usages) > freeBytes) {
-            usages.remove(abortOneWriter(usages, freeBytes));
+        // The oldest writer that fits by itself always continues, so writers cannot abort each
+        // other without end.
+        long totalBytes = sumBytes(usages);
+        long keptBytes = 0;
+        for (Usage usage : usages.reversed()) {
+            if (keptBytes + usage.byteCount() <= freeBytes) {
+                keptBytes += usage.byteCount();
+            } else {
+                abortWriter(usage, totalBytes, freeBytes);
+            }
         }
     }
 
-    /** Only the job with the most temporary bytes loses a writer. */
-    private Usage abortOneWriter(List<Usage> usages, long freeBytes) {
-        Map<WorkerJob, List<Usage>> usagesByJob =
-                usages.stream().collect(Collectors.groupingBy(usage -> usage.writer().getJob()));
-        List<Usage> jobUsages =
-                Collections.max(
-                        usagesByJob.values(), Comparator.comparingLong(DiskMonitor::sumBytes));
-        Usage aborted =
-                jobUsages.stream()
-                        .filter(usage -> usage.byteCount() > freeBytes)
-                        .findFirst()
-                        .orElse(jobUsages.getFirst());
-        // Beside other jobs, a task never reaches the limit by itself. Preemptions do not count, so
-        // one that fits on no worker would be repeated for as long as other jobs run.
-        long maxPreemptedBytes = jobUsages.size() > 1 ? freeBytes : freeBytes / 2;
+    private void abortWriter(Usage aborted, long totalBytes, long freeBytes) {
         FailureKind kind =
-                aborted.byteCount() > maxPreemptedBytes
+                aborted.byteCount() > freeBytes
                         ? FailureKind.FAILURE_KIND_WORKER
                         : FailureKind.FAILURE_KIND_PREEMPTED;
         String message =
@@ -128,15 +118,16 @@ final class DiskMonitor {
                                 + " usedBytes=%d exceed diskBudgetBytes=%d (the worker's --disk-budget)")
                         .formatted(
                                 aborted.byteCount(),
-                                sumBytes(usages) - aborted.byteCount(),
+                                totalBytes - aborted.byteCount(),
                                 partitions.getUsedBytes(),
                                 partitions.getBudgetBytes());
         abortedWriters.add(aborted.writer());
         aborted.writer()
                 .abortWriting(
                         TaskFailures.createFailure(
-                                kind, message, new DiskBudgetException(message)));
-        return aborted;
+                                kind,
+                                message,
+                                new DiskBudgetException(message, aborted.byteCount())));
     }
 
     private static long sumBytes(List<Usage> usages) {

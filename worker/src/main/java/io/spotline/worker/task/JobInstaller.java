@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.DefinitionMismatchException;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
@@ -59,8 +60,12 @@ final class JobInstaller {
             job = JobLoader.loadSubmittedJob(jarFile, start, jvmWideCallListener);
         } catch (InvalidJobException e) {
             verifyJar();
-            throw TaskFailures.createFailure(
-                    FailureKind.FAILURE_KIND_FATAL, String.valueOf(e.getMessage()), e);
+            // The job has loaded at its submission, so any other error can be this worker's.
+            FailureKind kind =
+                    e.getCause() instanceof DefinitionMismatchException
+                            ? FailureKind.FAILURE_KIND_FATAL
+                            : FailureKind.FAILURE_KIND_TASK;
+            throw TaskFailures.createFailure(kind, String.valueOf(e.getMessage()), e);
         }
         try {
             // The class loader detects only the damage that follows its own first read.

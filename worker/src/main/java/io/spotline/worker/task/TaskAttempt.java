@@ -571,6 +571,10 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                         .setOutOfMemory(TaskFailures.isOutOfMemory(failure))
                                         .setExceedsDiskBudget(
                                                 failure.getCause() instanceof DiskBudgetException)
+                                        .setRequiredDiskBytes(
+                                                failure.getCause() instanceof DiskBudgetException e
+                                                        ? e.getRequiredBytes()
+                                                        : 0)
                                         .setFailure(
                                                 TaskFailures.truncateFailure(failure.getFailure())
                                                         .setStageName(stage.getName()))

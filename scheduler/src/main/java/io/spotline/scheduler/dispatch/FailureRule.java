@@ -1,0 +1,103 @@
+package io.spotline.scheduler.dispatch;
+
+import io.spotline.scheduler.state.ExpectedWorkers;
+import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
+import io.spotline.scheduler.state.Outages;
+import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.state.TaskFault;
+import io.spotline.scheduler.state.WorkerState;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether the faults of a task are evidence against its job. They are once they have
+ * recurred, and no worker that is registered or expected could have another result. Until then the
+ * task is retried, and the job is reported as stalled.
+ */
+public final class FailureRule {
+    /**
+     * Faults count as recurring from this number on, and as the code's own on this many machines.
+     */
+    static final int MIN_FAULT_COUNT = 3;
+
+    /** A registered worker that may not run the task, as in a quarantine, is awaited this long. */
+    private static final long MAX_QUARANTINE_WAIT_MICROS = 300_000_000;
+
+    /** Evictions and deletions free a disk within this time. */
+    private static final long EVICTION_WAIT_MICROS = 15_000_000;
+
+    private final Fleet fleet;
+    private final Outages outages;
+    private final ExpectedWorkers expectedWorkers;
+
+    public FailureRule(Fleet fleet, Outages outages, ExpectedWorkers expectedWorkers) {
+        this.fleet = fleet;
+        this.outages = outages;
+        this.expectedWorkers = expectedWorkers;
+    }
+
+    /** Returns whether a failure on {@code worker} can be a {@link TaskFault} now. */
+    boolean acceptsFault(WorkerState worker) {
+        // A revocation signals a task's commands, and an unmounted store makes its inputs absent.
+        return !worker.isDraining && outages.isStoreReachable;
+    }
+
+    /** Returns whether {@code faults}, the last of which has just occurred, fail the job. */
+    boolean isConclusive(Task task, List<TaskFault> faults) {
+        JobRun job = task.stage.job;
+        if (outages.affectsJob(job)) {
+            return false;
+        }
+        TaskFault fault = faults.getLast();
+        long durationMicros = fault.timeMicros() - faults.getFirst().timeMicros();
+        Set<String> machineIds =
+                faults.stream().map(other -> other.worker().machineId).collect(Collectors.toSet());
+        boolean failsEverywhere =
+                faults.size() >= MIN_FAULT_COUNT
+                        && !expectedWorkers.isMissingWorkerSince(fault.timeMicros())
+                        && !hasUntriedWorker(task, machineIds, durationMicros);
+        return switch (fault.kind()) {
+            case FATAL -> true;
+            case ERROR -> failsEverywhere || machineIds.size() >= MIN_FAULT_COUNT;
+            case EXCEEDS_EMPTY_DISK -> failsEverywhere;
+            case LARGE_TASK_ON_FULL_DISK ->
+                    failsEverywhere
+                            && durationMicros >= EVICTION_WAIT_MICROS
+                            && !canGainDiskSpace(job);
+            // The leader cannot know how many machines of a new fleet are still starting.
+            case SMALL_TASK_ON_FULL_DISK ->
+                    failsEverywhere
+                            && durationMicros
+                                    >= Math.max(
+                                            EVICTION_WAIT_MICROS,
+                                            expectedWorkers.getStartupMicros())
+                            && !canGainDiskSpace(job);
+        };
+    }
+
+    private boolean hasUntriedWorker(Task task, Set<String> triedMachineIds, long waitMicros) {
+        boolean awaitsQuarantines = waitMicros < MAX_QUARANTINE_WAIT_MICROS;
+        return (awaitsQuarantines && fleet.hasRestartingWorker)
+                || fleet.getWorkers().stream()
+                        .filter(worker -> !triedMachineIds.contains(worker.machineId))
+                        .anyMatch(
+                                worker ->
+                                        awaitsQuarantines
+                                                ? worker.canHoldTask(task.stage)
+                                                : fleet.mayRunStage(worker, task.stage));
+    }
+
+    /** A job whose data lacks the disks of absent workers waits for them without a timeout. */
+    private boolean canGainDiskSpace(JobRun job) {
+        return expectedWorkers.isMissingWorkerSince(job.submittedMicros)
+                || job.runningStages.stream()
+                        .flatMap(stage -> stage.attempts.stream())
+                        .anyMatch(
+                                attempt ->
+                                        attempt.hasStarted
+                                                && !attempt.isBlocked
+                                                && attempt.task.failures == null);
+    }
+}

@@ -1,0 +1,208 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
+import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static io.spotline.scheduler.cluster.ScriptedCluster.createFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.RevocationNotice;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.scheduler.PolicyKind;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job fails only on evidence against itself, and otherwise stalls with the reason. */
+class FailureRuleTest {
+    private static final long BUDGET_BYTES = 1_000_000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    private void addWorker(long workerId, long budgetBytes) {
+        cluster.registerWorker(
+                cluster.createRegistration(workerId, 1).setDiskBudgetBytes(budgetBytes));
+    }
+
+    private void startJob(int workerCount, int taskCount) {
+        for (long workerId = 1; workerId <= workerCount; workerId++) {
+            addWorker(workerId, BUDGET_BYTES);
+        }
+        cluster.submitChain(2, taskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+    }
+
+    private static TaskFailed.Builder createDiskFailure(long requiredBytes) {
+        return createFailure(FAILURE_KIND_WORKER, "exceeds diskBudgetBytes")
+                .setExceedsDiskBudget(true)
+                .setRequiredDiskBytes(requiredBytes);
+    }
+
+    private void assertStalled(String expectedReason) {
+        assertThat(cluster.findFailure()).isEmpty();
+        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.STALLED);
+        assertThat(cluster.createReport().getStallReason()).contains(expectedReason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000001, 2", "2, 1000001, 2", "2, 600000, 60", "1, 1000, 300"})
+    void failsJobThatExceedsTheDisksOfACompleteFleet(
+            int workerCount, long requiredBytes, int seconds) {
+        startJob(workerCount, 1);
+
+        cluster.failEveryLease(createDiskFailure(requiredBytes), seconds);
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("no worker can run partition 0", "diskBudgetBytes");
+    }
+
+    @Test
+    void failsThrowingJobOnItsOnlyWorker() {
+        startJob(1, 1);
+
+        cluster.failEveryLease(createFailure(FAILURE_KIND_TASK, "bwa: not found"), 1);
+
+        assertThat(cluster.findFailure().orElseThrow().getAttemptCount()).isEqualTo(3);
+    }
+
+    @Test
+    void stallsOnTheFullDisksOfSurvivorsUntilReplacementsRegister() {
+        startJob(2, 1);
+        cluster.removeWorker(2);
+
+        cluster.failEveryLease(createDiskFailure(1000), 3600);
+
+        assertStalled("diskBudgetBytes");
+        addWorker(3, BUDGET_BYTES);
+        cluster.advanceTime(10_000_000);
+        cluster.finishStagesBefore(2);
+        assertThat(cluster.isCommitDecided()).isTrue();
+    }
+
+    @Test
+    void stallsOnADiskThatHoldsTheDataOfAnotherJob() {
+        cluster.minWorkerCount = 2;
+        cluster.submitChain(8, 2, 4, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        addWorker(1, BUDGET_BYTES);
+        addWorker(2, BUDGET_BYTES);
+        cluster.finishStagesBefore(1);
+        cluster.removeWorker(2);
+        cluster.failEveryLease(createDiskFailure(1000), 600);
+        cluster.minWorkerCount = 1;
+        startJob(0, 1);
+
+        cluster.failEveryLease(createDiskFailure(1000), 600);
+
+        assertStalled("diskBudgetBytes");
+    }
+
+    @Test
+    void stallsWhileRequestedWorkersStart() {
+        cluster.autoscaling = new AutoscalingConfig(6, Duration.ofMinutes(4));
+        cluster.replaceLeader();
+        startJob(1, 2);
+
+        cluster.failEveryLease(createDiskFailure(600_000), 400);
+
+        assertStalled("diskBudgetBytes");
+    }
+
+    @Test
+    void waitsForTheBusyWorkerWithALargeDisk() {
+        addWorker(3, 100 * BUDGET_BYTES);
+        startJob(2, 2);
+        ScriptedCluster.Lease longLease = cluster.leases.removeFirst();
+        cluster.startTask(longLease);
+
+        for (int second = 0; second < 1000; second++) {
+            cluster.leases.removeIf(lease -> lease.workerId() == longLease.workerId());
+            cluster.leases.stream()
+                    .toList()
+                    .forEach(lease -> cluster.failTask(lease, createDiskFailure(2 * BUDGET_BYTES)));
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(longLease.workerId()).isEqualTo(3);
+        assertThat(cluster.findFailure()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void waitsForReplacementsWhileABrokenWorkerIsAlone(int leaderChangeCount) {
+        addWorker(2, BUDGET_BYTES);
+        addWorker(3, BUDGET_BYTES);
+        cluster.removeWorker(2);
+        cluster.removeWorker(3);
+        for (int count = 0; count < leaderChangeCount; count++) {
+            cluster.replaceLeader();
+        }
+        startJob(1, 1);
+        TaskFailed.Builder failure = createFailure(FAILURE_KIND_TASK, "bwa: not found");
+
+        cluster.failEveryLease(failure, 3);
+        assertStalled("bwa: not found");
+        cluster.failEveryLease(failure, 400);
+        assertStalled("bwa: not found");
+
+        cluster.failEveryLease(failure, 100);
+        assertThat(cluster.findFailure()).isPresent();
+    }
+
+    @Test
+    void stallsWhileTheStoreRefusesEveryWorker() {
+        startJob(3, 1);
+
+        cluster.failEveryLease(createFailure(FAILURE_KIND_WORKER, "access denied"), 1000);
+
+        assertStalled("access denied");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILURE_KIND_TASK", "FAILURE_KIND_FATAL"})
+    void countsNoFaultDuringAStoreOutage(FailureKind kind) {
+        startJob(3, 1);
+        cluster.isStoreReachable = false;
+        cluster.advanceTime(0);
+
+        cluster.failEveryLease(createFailure(kind, "the input is absent"), 60);
+
+        assertStalled("the object store is unreachable");
+    }
+
+    @Test
+    void judgesTheSizeOfACommandOnlyAtTheMinimumOfWorkers() {
+        cluster.minWorkerCount = 2;
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(2).build());
+        startJob(1, 1);
+
+        cluster.advanceTime(60_000_000);
+        assertStalled("fewer than the minimum of 2");
+
+        addWorker(2, BUDGET_BYTES);
+        cluster.advanceTime(4_000_000);
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("needs 2 cores");
+    }
+
+    @Test
+    void retractsFaultsThatJustPrecedeANotice() {
+        startJob(10, 1);
+
+        for (int count = 0; count < 8; count++) {
+            ScriptedCluster.Lease lease = cluster.leases.getFirst();
+            cluster.failTask(lease, FAILURE_KIND_TASK, "exit status 143");
+            cluster.reportEvent(
+                    lease.workerId(),
+                    WorkerEvent.newBuilder().setNotice(RevocationNotice.getDefaultInstance()));
+            cluster.removeWorker(lease.workerId());
+
+            assertThat(cluster.findFailure()).isEmpty();
+        }
+    }
+}
