@@ -65,26 +65,36 @@ class DiskFaultTest extends TestCluster {
         assertThat(runSourceTask(node, 1, generateLines(2, 1000)).getRecordCount()).isEqualTo(1000);
     }
 
+    /**
+     * The oldest attempt is the largest. Its spill files and its output fit the budget together.
+     */
     @Test
     void finishesTheOldestAttemptThatFits() throws Exception {
         Node node =
                 startNode(
                         config ->
-                                config.setSlotCount(2)
-                                        .setMemoryBudgetBytes(512 << 10)
+                                config.setSlotCount(6)
+                                        .setMemoryBudgetBytes(768 << 10)
                                         .setDiskBudgetBytes(BUDGET_BYTES));
-        TaskSpec large = leaseTask(node, createSourceTask(0, generateLinesAndBlock(8000)));
-        waitUntil("the large task blocks", () -> Files.exists(directory.resolve("blocked")));
-        changeDefinition(definition -> definition.setJobId(JOB_ID + 1));
-        TaskSpec.Builder small = createSourceTask(0, generateLinesAndBlock(4000)).toBuilder();
-        small.getKeyBuilder().setJobId(JOB_ID + 1);
+        TaskSpec oldest = leaseTask(node, createSourceTask(0, generateLinesAndBlock(4500)));
+        waitUntil("the oldest task blocks", () -> Files.exists(directory.resolve("blocked")));
+        List<String> newerLines = new ArrayList<>(generateLines(1, 3000));
+        newerLines.add("block " + directory.resolve("closed-gate"));
+        for (int index = 1; index <= 5; index++) {
+            long jobId = JOB_ID + index;
+            changeDefinition(definition -> definition.setJobId(jobId));
+            TaskSpec.Builder newer = createSourceTask(0, newerLines).toBuilder();
+            newer.getKeyBuilder().setJobId(jobId);
+            node.session()
+                    .sendMessage(
+                            LeaderMessage.newBuilder().addStartedJobs(jobStart).addTasks(newer));
+        }
 
-        node.session()
-                .sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart).addTasks(small));
-
-        awaitBudgetFailure(node, small.build(), FailureKind.FAILURE_KIND_PREEMPTED);
+        TaskFailed failure = node.session().awaitEvent(TASK_FAILED).getTaskFailed();
+        assertThat(failure.getAttemptId()).isNotEqualTo(oldest.getAttemptId());
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_PREEMPTED);
         Files.createFile(directory.resolve("gate"));
-        assertThat(awaitSuccess(node.session()).getKey()).isEqualTo(large.getKey());
+        assertThat(awaitSuccess(node.session()).getKey()).isEqualTo(oldest.getKey());
     }
 
     @ParameterizedTest

@@ -76,9 +76,10 @@ public final class SideFileCache {
         private void reserveBytes(long byteCount) throws IOException {
             try {
                 partitions.reserveBytes(byteCount, 1);
-            } catch (IOException exception) {
-                throw new IOException(
-                        "the side files do not fit: " + exception.getMessage(), exception);
+            } catch (DiskBudgetException exception) {
+                throw new DiskBudgetException(
+                        "the side files do not fit: " + exception.getMessage(),
+                        reservedBytes.get() + byteCount);
             }
             reservedBytes.addAndGet(byteCount);
         }

@@ -1,0 +1,42 @@
+package io.spotline.worker.disk;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.worker.concurrent.WorkerLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SideFileCacheTest {
+    /** The leader compares the required size with the budget to decide whether the job fails. */
+    @Test
+    void reportsTheTotalSizeOfFilesThatExceedTheBudget(@TempDir Path parent) throws IOException {
+        WorkerLoop loop = new WorkerLoop(new EmbeddedChannel().eventLoop(), _ -> {});
+        SideFileSource.FileWriter writer =
+                (_, budget) -> {
+                    try {
+                        while (true) {
+                            budget.reserveBytes(400);
+                        }
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                };
+        try (DataDirectory directory = new DataDirectory(parent, 1);
+                PartitionStore store = new PartitionStore(loop, _ -> {}, directory, 1000)) {
+            SideFileCache.Entry entry =
+                    new SideFileCache(loop, directory, store).acquireEntry(List.of(1L));
+
+            assertThatThrownBy(() -> entry.getFiles(writer))
+                    .cause()
+                    .asInstanceOf(InstanceOfAssertFactories.type(DiskBudgetException.class))
+                    .returns(1200L, DiskBudgetException::getRequiredBytes);
+        }
+    }
+}
