@@ -44,9 +44,7 @@ abstract class WorkerFaultFixture {
     }
 
     void startClusterWithOneWorker(String... workerArguments) throws Exception {
-        startCluster(workerArguments);
-        cluster.processes.revokeProcesses(List.of(LocalCluster.getWorkerName(1)));
-        awaitWorkerCount(1);
+        cluster = new TestCluster(directory, getClass().getSimpleName(), 1, 2, workerArguments);
     }
 
     List<String> createWorkerArguments() throws Exception {
