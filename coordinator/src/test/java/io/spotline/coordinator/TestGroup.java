@@ -210,6 +210,15 @@ public final class TestGroup implements AutoCloseable {
         return status.build();
     }
 
+    HttpResponse<String> sendForwardedRequest(int index, String path) throws Exception {
+        HttpRequest request =
+                HttpRequest.newBuilder(URI.create(addresses.get(index).getApiUrl() + path))
+                        .header("Authorization", "Bearer " + credentials.getApiToken())
+                        .header("Spotline-Forward", "true")
+                        .build();
+        return client.send(request, HttpResponse.BodyHandlers.ofString());
+    }
+
     HttpResponse<String> sendRequest(
             int index, String method, String path, byte[] body, String token)
             throws IOException, InterruptedException {

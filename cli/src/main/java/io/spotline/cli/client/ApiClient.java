@@ -99,6 +99,15 @@ public final class ApiClient implements AutoCloseable {
                 .build();
     }
 
+    /** The list's order is that of submission, which the leaders' clocks need not give. */
+    public String findLatestJobId() throws IOException, InterruptedException {
+        List<JobReport> jobs = listJobs().getJobsList();
+        if (jobs.isEmpty()) {
+            throw new CommandException(ExitCode.REFUSED, "the cluster has no jobs");
+        }
+        return jobs.getLast().getJobId();
+    }
+
     public JobList listJobs() throws IOException, InterruptedException {
         return getMessage("/v1/jobs", JobList.newBuilder()).build();
     }
@@ -166,6 +175,13 @@ public final class ApiClient implements AutoCloseable {
         sendMessage("PUT", "/v1/statistics", statistics);
     }
 
+    /** Makes later requests outlast a store outage, for {@code timeout} if that is not null. */
+    public void enableStoreWait(@Nullable Duration timeout) {
+        long startNanos = System.nanoTime();
+        connection.setStoreWaitCondition(
+                () -> timeout == null || System.nanoTime() - startNanos < timeout.toNanos());
+    }
+
     /**
      * Passes the job's report to {@code listener} periodically, and returns the last one. Its state
      * is terminal unless {@code timeout} expired.
@@ -173,6 +189,7 @@ public final class ApiClient implements AutoCloseable {
     public JobReport awaitJob(String jobId, @Nullable Duration timeout, ReportListener listener)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        enableStoreWait(timeout);
         JobReport report = getJob(jobId);
         while (true) {
             listener.handleReport(report);
@@ -190,15 +207,7 @@ public final class ApiClient implements AutoCloseable {
             }
             // The leader replies early if the job ends.
             String query = "?wait_seconds=" + intervalMillis / 1e3;
-            report =
-                    parseReply(
-                                    connection.sendRequest(
-                                            "GET",
-                                            formatJobPath(jobId) + query,
-                                            BodyPublishers.noBody(),
-                                            timeout == null),
-                                    JobReport.newBuilder())
-                            .build();
+            report = getMessage(formatJobPath(jobId) + query, JobReport.newBuilder()).build();
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Delivers requests to whichever coordinator leads. */
@@ -37,6 +38,7 @@ final class LeaderConnection implements AutoCloseable {
     private final Duration retryTimeout;
     private final HttpClient httpClient;
     private volatile CoordinatorAddress lastLeaderAddress;
+    private volatile BooleanSupplier waitsForStore = () -> false;
 
     LeaderConnection(
             List<CoordinatorAddress> addresses, Credentials credentials, Duration retryTimeout) {
@@ -53,18 +55,17 @@ final class LeaderConnection implements AutoCloseable {
                         .build();
     }
 
+    /** While {@code condition} holds, a leader that cannot reach the store restarts the timeout. */
+    void setStoreWaitCondition(BooleanSupplier condition) {
+        waitsForStore = condition;
+    }
+
     /**
      * Returns the body of the leader's successful reply.
      *
      * @throws CommandException if the leader refuses, or none answers for {@code retryTimeout}
      */
     String sendRequest(String method, String path, BodyPublisher body)
-            throws IOException, InterruptedException {
-        return sendRequest(method, path, body, false);
-    }
-
-    /** With {@code waitsForStore}, a leader that cannot reach the store restarts the timeout. */
-    String sendRequest(String method, String path, BodyPublisher body, boolean waitsForStore)
             throws IOException, InterruptedException {
         Map<String, String> errorsByAddress = new TreeMap<>();
         CoordinatorAddress address = lastLeaderAddress;
@@ -81,7 +82,7 @@ final class LeaderConnection implements AutoCloseable {
                 ApiError error = parseError(response);
                 throwIfPermanent(response.statusCode(), error);
                 errorsByAddress.put(address.toString(), error.getMessage());
-                if (waitsForStore && error.getCode().equals("store_unreachable")) {
+                if (error.getCode().equals("store_unreachable") && waitsForStore.getAsBoolean()) {
                     firstFailureNanos = System.nanoTime();
                 }
                 if (!error.getLeaderApiAddress().isEmpty()) {

@@ -40,6 +40,13 @@ final class ReportCommand extends JobCommand {
     @Mixin private WaitOptions waitOptions = new WaitOptions();
 
     @Override
+    void configureClient(ApiClient client) {
+        if (waits) {
+            client.enableStoreWait(waitOptions.getTimeout());
+        }
+    }
+
+    @Override
     ExitCode showJob(ApiClient client, String jobId) throws IOException, InterruptedException {
         JobReport report = client.getJob(jobId);
         htmlReport.prepareOutput();

@@ -25,6 +25,10 @@ public final class WaitOptions {
     @Option(names = "--quiet", description = "Shows no progress.")
     private boolean isQuiet;
 
+    public @Nullable Duration getTimeout() {
+        return timeout;
+    }
+
     /** Shows progress and any failure on standard error, and returns the last report. */
     public JobReport awaitJob(ApiClient client, String jobId)
             throws IOException, InterruptedException {

@@ -141,6 +141,37 @@ class ApiClientTest {
     }
 
     @Test
+    void selectsTheLatestJobByOrderInsteadOfTime() throws Exception {
+        String list = "{'jobs': [{'job_id': 'a', 'submitted_epoch_seconds': 9}, {'job_id': 'b'}]}";
+        CoordinatorAddress leader =
+                startServer(exchange -> sendReply(exchange, 200, list.replace('\'', '"')));
+
+        try (ApiClient client = new ApiClient(List.of(leader), credentials, RETRY_TIMEOUT)) {
+            assertThat(client.findLatestJobId()).isEqualTo("b");
+        }
+    }
+
+    @Test
+    void awaitsJobWithATimeoutFromTheMiddleOfAStoreOutage() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        CoordinatorAddress leader =
+                startServer(
+                        exchange -> {
+                            if (requestCount.getAndIncrement() > 30) {
+                                sendReply(exchange, 200, "{\"state\": \"completed\"}");
+                            } else {
+                                sendReply(exchange, 503, "{\"code\": \"store_unreachable\"}");
+                            }
+                        });
+
+        try (ApiClient client =
+                new ApiClient(List.of(leader), credentials, Duration.ofSeconds(1))) {
+            assertThat(client.awaitJob(JOB_ID, Duration.ofHours(4), _ -> {}).getState())
+                    .isEqualTo("completed");
+        }
+    }
+
+    @Test
     void awaitsJobBeyondTheRetryTimeoutWhileTheLeaderWaitsForTheStore() throws Exception {
         AtomicInteger requestCount = new AtomicInteger();
         CoordinatorAddress leader =

@@ -30,7 +30,7 @@ final class LeaderForwarder implements AutoCloseable {
      * for forwarding or no leader answers. The header is not passed on, so there is one hop at
      * most.
      */
-    Optional<HttpResponse<byte[]>> forwardRequest(HttpExchange exchange) {
+    Optional<HttpResponse<byte[]>> forwardRequest(HttpExchange exchange, Duration waitTime) {
         Optional<CoordinatorAddress> leader = coordinator.findOtherLeader();
         if (leader.isEmpty()
                 || !exchange.getRequestMethod().equals("GET")
@@ -46,7 +46,7 @@ final class LeaderForwarder implements AutoCloseable {
         HttpRequest request =
                 HttpRequest.newBuilder(uri)
                         .header("Authorization", "Bearer " + credentials.getApiToken())
-                        .timeout(TIMEOUT)
+                        .timeout(TIMEOUT.plus(waitTime))
                         .build();
         return client.sendRequest(request);
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -86,6 +87,7 @@ public final class RestServer implements AutoCloseable {
             Route route;
             ApiRequest request;
             byte[] body;
+            Duration waitTime = Duration.ZERO;
             try {
                 route = selectRoute(exchange);
                 String rawPath = exchange.getRequestURI().getRawPath();
@@ -94,11 +96,14 @@ public final class RestServer implements AutoCloseable {
                                 exchange,
                                 route.matchPath(rawPath).orElseThrow(),
                                 route.listQueryParameters());
+                if (route.listQueryParameters().contains(ApiRequest.WAIT_PARAMETER)) {
+                    waitTime = request.getWaitTime();
+                }
                 body = route.handler().handleRequest(request);
             } catch (IOException | InterruptedException | RuntimeException e) {
                 Optional<HttpResponse<byte[]>> leaderReply =
                         classifyException(e) == ErrorCode.NOT_LEADER
-                                ? forwarder.forwardRequest(exchange)
+                                ? forwarder.forwardRequest(exchange, waitTime)
                                 : Optional.empty();
                 if (leaderReply.isPresent()) {
                     HttpResponse<byte[]> reply = leaderReply.get();
