@@ -238,6 +238,21 @@ class TaskTest extends TestCluster {
     }
 
     @Test
+    void releasesTheLeaseOfAnUnwritableOutputAndReportsNoOutage() throws Exception {
+        Path link =
+                Files.createSymbolicLink(directory.resolve("results"), directory.resolve("absent"));
+        changeDefinition(definition -> definition.setOutputUri(link.toUri() + "/run"));
+        Node node = startNode();
+        sendTable(node, List.of(runSourceTask(node, 0, LINES)), node.getPeer());
+
+        leaseTask(node, createSinkTask(1, 0, 1));
+
+        assertThat(awaitFailure(node, FailureKind.FAILURE_KIND_STORE).getFailure().getMessage())
+                .contains(link.toString());
+        assertThat(node.session().hasEvent(WorkerEvent.EventCase.STORE_REACHABLE)).isFalse();
+    }
+
+    @Test
     void secondAttemptReportsItsDigestAndKeepsTheFirstFile() throws Exception {
         Node node = startNode();
         PartitionInfo first = runSourceTask(node, 0, LINES);

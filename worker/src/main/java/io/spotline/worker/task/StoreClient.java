@@ -12,7 +12,9 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,12 +23,13 @@ public final class StoreClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_FAILURE_COUNT = 3;
     private static final String CREDENTIALS_PACKAGE = "software.amazon.awssdk.auth.credentials.";
 
     private final WorkerLoop loop;
     private final EventSink events;
     private final ObjectStore store;
-    private final AtomicBoolean hasCheckedAccess = new AtomicBoolean();
+    private final AtomicReference<@Nullable String> clusterUri = new AtomicReference<>();
     private volatile boolean isReachable = true;
 
     @FunctionalInterface
@@ -45,28 +48,38 @@ public final class StoreClient implements AutoCloseable {
     }
 
     /**
-     * Looks up {@code uri} in the background, once, and reports an outage unless the store answers
-     * in time. That also loads the S3 SDK.
+     * Checks the access to the cluster's store, which has {@code uri}, once. That also loads the S3
+     * SDK.
      */
     void checkAccess(String uri) {
-        if (!hasCheckedAccess.getAndSet(true)) {
-            AtomicBoolean hasAnswered = new AtomicBoolean();
-            Runnable reportSilence =
-                    () -> {
-                        if (!hasAnswered.get()) {
-                            beginOutage(uri, "The store does not answer a request for " + uri);
-                        }
-                    };
-            loop.runBlocking(
-                    () -> {
-                        hasAnswered.set(probeStore(uri));
-                        loop.postAction(reportSilence);
-                    });
-            loop.scheduleAction(CHECK_TIMEOUT, reportSilence);
+        if (clusterUri.compareAndSet(null, uri)) {
+            detectOutage(uri, CHECK_TIMEOUT, "The store does not answer a request for " + uri);
         }
     }
 
-    /** Runs {@code call}, and records an outage before it rethrows one. */
+    /** Looks up {@code uri} in the background, and reports an outage unless it succeeds in time. */
+    private void detectOutage(String uri, Duration timeout, String message) {
+        AtomicBoolean hasAnswered = new AtomicBoolean();
+        Runnable reportSilence =
+                () -> {
+                    if (!hasAnswered.get()) {
+                        beginOutage(uri, message);
+                    }
+                };
+        loop.runBlocking(
+                () -> {
+                    hasAnswered.set(probeStore(uri));
+                    loop.postAction(reportSilence);
+                });
+        loop.scheduleAction(timeout, reportSilence);
+    }
+
+    /** One job's input or output can fail while the cluster's store is available to all others. */
+    private String getProbeUri(StoreUnavailableException failure) {
+        return Objects.requireNonNullElse(clusterUri.get(), failure.getUri());
+    }
+
+    /** Runs {@code call}. If it fails, checks for an outage of the cluster's store. */
     <T> T callOnce(StoreCall<T> call) throws IOException {
         // A thread that the S3 client starts must not inherit a job's class loader.
         Thread thread = Thread.currentThread();
@@ -78,7 +91,13 @@ public final class StoreClient implements AutoCloseable {
             if (!isOutage(e)) {
                 throw new StoreAccessDeniedException(e.getUri(), e.getCause());
             }
-            loop.postAction(() -> beginOutage(e.getUri(), String.valueOf(e.getMessage())));
+            loop.postAction(
+                    () -> {
+                        if (isReachable) {
+                            detectOutage(
+                                    getProbeUri(e), RETRY_DELAY, String.valueOf(e.getMessage()));
+                        }
+                    });
             throw e;
         } finally {
             thread.setContextClassLoader(callerLoader);
@@ -96,12 +115,20 @@ public final class StoreClient implements AutoCloseable {
                         .noneMatch(frame -> frame.getClassName().startsWith(CREDENTIALS_PACKAGE));
     }
 
-    /** Repeats {@code call} during an outage, until it ends or the thread is interrupted. */
+    /**
+     * Repeats {@code call} during an outage of the cluster's store, until it ends or the thread is
+     * interrupted. While that store answers, it throws after {@link #MAX_FAILURE_COUNT} failures,
+     * because the caller's lease keeps other jobs from running.
+     */
     <T> T callUntilAvailable(StoreCall<T> call) throws IOException {
+        int failureCount = 0;
         while (true) {
             try {
                 return callOnce(call);
             } catch (StoreUnavailableException e) {
+                if (probeStore(getProbeUri(e)) && ++failureCount == MAX_FAILURE_COUNT) {
+                    throw e;
+                }
                 sleepBeforeRetry(String.valueOf(e.getMessage()));
             }
         }
