@@ -67,6 +67,7 @@ public final class FailureHandler {
         if (kind == FailureKind.FAILURE_KIND_CANCELLED) {
             return;
         }
+        job.progressClock.recordFailure(task + " failed: " + failure.getMessage());
         TaskFailures failures = getFailures(task);
         failures.countsByWorker.merge(worker, 1, Integer::sum);
         WorkerFailures workerFailures =
@@ -154,6 +155,7 @@ public final class FailureHandler {
         }
         String message = "the worker process crashed with " + crash.getCause();
         outbox.logMessage(task.stage.job.id, message + " on " + worker + " during " + task);
+        task.stage.job.progressClock.recordFailure(message + " during " + task);
         failures.retryMicros = 0;
         failures.countsByWorker.merge(worker, 1, Integer::sum);
         if (crash.getSuspectsCount() > 1) {
@@ -179,6 +181,7 @@ public final class FailureHandler {
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
         job.lastResultMicros = outbox.getNowMicros();
+        job.progressClock.recordProgress(job.lastResultMicros);
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =
                 job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);

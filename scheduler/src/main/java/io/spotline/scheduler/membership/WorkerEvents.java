@@ -319,6 +319,9 @@ public final class WorkerEvents {
                     finishStoreTransfer(partition, result);
             case UNRECOGNIZED -> {}
         }
+        if (isSuccess && result.getKind() != TransferKind.TRANSFER_KIND_COPY) {
+            job.progressClock.recordProgress(outbox.getNowMicros());
+        }
         if (!isSuccess || result.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
             return;
         }

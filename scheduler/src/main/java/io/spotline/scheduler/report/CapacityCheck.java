@@ -51,7 +51,7 @@ public final class CapacityCheck {
                                         .build());
     }
 
-    /** Returns why {@code job} is stalled if no worker can hold a task that could run, or "". */
+    /** Returns why {@code job} is stalled if no worker may run one of its commands, or "". */
     static String findStallReason(JobRun job, Fleet fleet) {
         return job.heavyStages.stream()
                 .filter(
@@ -61,9 +61,16 @@ public final class CapacityCheck {
                 .filter(
                         stage ->
                                 fleet.getWorkers().stream()
-                                        .noneMatch(worker -> worker.canHoldTask(stage)))
+                                        .noneMatch(worker -> fleet.mayRunStage(worker, stage)))
                 .findFirst()
-                .map(stage -> describeShortage(stage, fleet))
+                .map(
+                        stage ->
+                                fleet.getWorkers().stream()
+                                                .anyMatch(worker -> worker.canHoldTask(stage))
+                                        ? "the workers that are large enough for the command of "
+                                                + stage
+                                                + " are quarantined or do not reach the store"
+                                        : describeShortage(stage, fleet))
                 .orElse("");
     }
 

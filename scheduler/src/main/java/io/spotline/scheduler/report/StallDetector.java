@@ -1,9 +1,12 @@
 package io.spotline.scheduler.report;
 
+import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.ProgressClock;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
 
@@ -11,6 +14,17 @@ import io.spotline.scheduler.state.WorkerState;
 public final class StallDetector {
     /** A worker with this many failures of a job in a row is not usable for it. */
     private static final int FAILING_WORKER_THRESHOLD = 5;
+
+    /** A job without a working attempt or a finished transfer for this long is stalled. */
+    private static final long IDLE_TIMEOUT_MICROS = 60_000_000;
+
+    /** The same after {@link #REPEATED_FAILURE_COUNT} failures without progress between them. */
+    private static final long FAILING_TIMEOUT_MICROS = 10_000_000;
+
+    private static final int REPEATED_FAILURE_COUNT = 3;
+
+    /** The retry of a failed task counts as working once it has run this long. */
+    private static final long MIN_RETRY_MICROS = 5_000_000;
 
     private final Outages outages;
     private final Fleet fleet;
@@ -32,17 +46,46 @@ public final class StallDetector {
     }
 
     public String findStallReason(JobRun job) {
+        String reason = describeShortage(job);
+        long nowMicros = outbox.getNowMicros();
+        // A crash loop alternates with a shortage of workers, which must not hide its failures.
+        if (reason.isEmpty() ? hasWorkingAttempt(job) : job.progressClock.getFailureCount() == 0) {
+            job.progressClock.recordProgress(nowMicros);
+        }
+        if (!reason.isEmpty() || job.completionMicros.size() == job.usedStageCount) {
+            return reason;
+        }
+        reason = describeFailingWorkers(job);
+        return reason.isEmpty() ? describeIdleness(job) : reason;
+    }
+
+    private String describeShortage(JobRun job) {
         if (outages.affectsJob(job)) {
             return outages.describeOutage(job);
         }
-        if (!job.reuse.stallReason.isEmpty()) {
-            return job.reuse.stallReason;
+        return job.reuse.stallReason.isEmpty()
+                ? CapacityCheck.findStallReason(job, fleet)
+                : job.reuse.stallReason;
+    }
+
+    private boolean hasWorkingAttempt(JobRun job) {
+        for (StageRun stage : job.runningStages) {
+            for (Attempt attempt : stage.attempts) {
+                boolean isReadingSource = stage.plan.hasSource() && !attempt.hasFetchedInputs;
+                if (!attempt.isBlocked
+                        && (attempt.hasStarted || isReadingSource)
+                        && (attempt.task.failures == null
+                                || outbox.getNowMicros() - attempt.progressMicros
+                                        >= MIN_RETRY_MICROS)) {
+                    return true;
+                }
+            }
         }
-        String shortage = CapacityCheck.findStallReason(job, fleet);
-        if (!shortage.isEmpty()) {
-            return shortage;
-        }
-        boolean isBusy = false;
+        return false;
+    }
+
+    /** Returns "" unless all busy workers fail {@code job} or lack the store. */
+    private String describeFailingWorkers(JobRun job) {
         String reason = "";
         for (WorkerState worker : fleet.getWorkers()) {
             WorkerFailures workerFailures = job.failuresByWorker.get(worker);
@@ -50,13 +93,38 @@ public final class StallDetector {
                 reason = "every attempt fails: " + workerFailures.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
                 reason = "the object store is unreachable from the workers";
-            } else {
-                isBusy |= worker.load > 0;
-            }
-            if (isBusy) {
+            } else if (worker.load > 0) {
                 return "";
             }
         }
-        return job.completionMicros.size() == job.usedStageCount ? "" : reason;
+        return reason;
+    }
+
+    /** Covers every cause that has no check of its own, so no job stays idle as running. */
+    private String describeIdleness(JobRun job) {
+        ProgressClock clock = job.progressClock;
+        long timeoutMicros =
+                clock.getFailureCount() >= REPEATED_FAILURE_COUNT
+                        ? FAILING_TIMEOUT_MICROS
+                        : IDLE_TIMEOUT_MICROS;
+        if (clock.measureIdleMicros(outbox.getNowMicros()) < timeoutMicros) {
+            return "";
+        }
+        return "no progress: "
+                + (clock.getFailureCount() > 0 ? clock.getLastFailure() : describeWait(job));
+    }
+
+    private String describeWait(JobRun job) {
+        if (fleet.getWorkers().stream().noneMatch(worker -> worker.canLoadJob(job))) {
+            return "all workers' JVMs belong to jobs with which this one cannot share them";
+        }
+        if (fleet.getWorkers().stream()
+                .flatMap(worker -> worker.attemptsById.values().stream())
+                .anyMatch(attempt -> attempt.hasStarted && attempt.task.stage.job != job)) {
+            return "other jobs use the slots";
+        }
+        return job.runningStages.isEmpty() && !job.runnableStages.isEmpty()
+                ? "no worker accepts the tasks of " + job.runnableStages.first()
+                : "the tasks wait for their inputs";
     }
 }

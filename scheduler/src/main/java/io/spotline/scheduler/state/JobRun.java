@@ -133,6 +133,8 @@ public final class JobRun {
 
     public String stallReason = "";
 
+    public final ProgressClock progressClock = new ProgressClock();
+
     /** When an attempt last succeeded. */
     public long lastResultMicros;
 

@@ -10,28 +10,40 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Checks the scheduler's messages and records against the promises, using the true state. */
 final class InvariantChecker {
     private static final double STALL_REPORT_DELAY_SECONDS = 2;
+    private static final double MAX_IDLE_SECONDS = 90;
+    private static final Set<TaskAttempt.Phase> WORKING_PHASES =
+            Set.of(
+                    TaskAttempt.Phase.FETCHING,
+                    TaskAttempt.Phase.COMPUTING,
+                    TaskAttempt.Phase.READING_PIECES,
+                    TaskAttempt.Phase.UPLOADING);
 
     /** Whether any worker has died, paused, lost its connection or lost a file. */
     boolean hasWorkerFault;
 
     private final SimulatedCluster cluster;
     private final Map<SimulatedJob, Double> shortageStartSeconds = new HashMap<>();
+    private final Map<SimulatedJob, Double> idleStartSeconds = new HashMap<>();
     private long electionMicros = Long.MIN_VALUE;
 
     InvariantChecker(SimulatedCluster cluster) {
@@ -41,6 +53,7 @@ final class InvariantChecker {
     void recordElection() {
         electionMicros = cluster.clock.getNowMicros();
         shortageStartSeconds.clear();
+        idleStartSeconds.clear();
     }
 
     /** A leader with fewer than three workers cannot tell a broken one from a defective job. */
@@ -123,6 +136,46 @@ final class InvariantChecker {
             case JOB_ENDED -> checkJobEnd(job, record.getJobEnded());
             default -> {}
         }
+    }
+
+    void recordEvent(WorkerEvent event) {
+        if (event.hasTaskSucceeded()) {
+            recordProgress(event.getTaskSucceeded().getPartition());
+        } else if (event.hasTransferFinished()
+                && event.getTransferFinished().getOutcome()
+                        == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+            recordProgress(event.getTransferFinished().getPartition());
+        }
+    }
+
+    private void recordProgress(PartitionInfo result) {
+        idleStartSeconds.remove(cluster.getJob(result.getKey().getJobId()));
+    }
+
+    /** Checks that an unfinished job for which no worker does anything is not plainly running. */
+    void checkIdleReport(SimulatedJob job) {
+        boolean isWorking =
+                job.isCommitDecided
+                        || job.hasEnded()
+                        || cluster.getLiveWorkers().stream()
+                                .flatMap(worker -> worker.tasks.getAttempts().stream())
+                                .anyMatch(
+                                        attempt ->
+                                                attempt.partition.stage.job == job
+                                                        && WORKING_PHASES.contains(attempt.phase));
+        Optional<JobReport> report =
+                isWorking ? Optional.empty() : cluster.leader.createJobReport(job);
+        if (report.isEmpty()) {
+            idleStartSeconds.remove(job);
+            return;
+        }
+        double nowSeconds = cluster.clock.getNowSeconds();
+        double idleSeconds = nowSeconds - idleStartSeconds.computeIfAbsent(job, _ -> nowSeconds);
+        require(
+                idleSeconds < cluster.control.registrationGraceSeconds() + MAX_IDLE_SECONDS
+                        || !report.get().getState().equals(JobStates.RUNNING),
+                "job %s is reported as running without progress",
+                job.jobId);
     }
 
     /** Checks that a job is reported as stalled while it has too few workers. */

@@ -93,6 +93,7 @@ final class SimulatedCluster {
         clock.scheduleRepeatedly(1, this::reportSourceReads);
         clock.scheduleRepeatedly(control.quantumSeconds(), this::runQuantum);
         clock.scheduleRepeatedly(1, () -> jobs.forEach(checker::checkStallReport));
+        clock.scheduleRepeatedly(2, () -> jobs.forEach(checker::checkIdleReport));
         scenario.trace().limitSlots(fleet.workerCount()).events().forEach(this::scheduleTraceEvent);
     }
 

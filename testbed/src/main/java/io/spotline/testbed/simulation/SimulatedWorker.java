@@ -202,6 +202,7 @@ final class SimulatedWorker {
                 cluster.workersWithEvents.add(this);
             }
             unsentEvents.add(event.build());
+            cluster.checker.recordEvent(unsentEvents.getLast());
         }
     }
 

@@ -197,6 +197,11 @@ class InvariantCheckerTest {
     }
 
     @Test
+    void detectsRunningJobWithoutProgress() {
+        assertMessageViolation("running without progress", LeaderMessage.Builder::clearTasks);
+    }
+
+    @Test
     void detectsPiecesThatDoNotFollowTheHead() {
         assertPieceViolation(
                 "does not continue the output",

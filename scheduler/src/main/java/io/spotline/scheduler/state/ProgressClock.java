@@ -1,0 +1,32 @@
+package io.spotline.scheduler.state;
+
+/** When a job last made progress under this leader, and what has failed since. */
+public final class ProgressClock {
+    private long progressMicros = Long.MAX_VALUE;
+    private int failureCount;
+    private String lastFailure = "";
+
+    public void recordProgress(long nowMicros) {
+        progressMicros = nowMicros;
+        failureCount = 0;
+    }
+
+    public void recordFailure(String message) {
+        failureCount++;
+        lastFailure = message;
+    }
+
+    /** Returns the time since the last progress, or since the first call. */
+    public long measureIdleMicros(long nowMicros) {
+        progressMicros = Math.min(progressMicros, nowMicros);
+        return nowMicros - progressMicros;
+    }
+
+    public int getFailureCount() {
+        return failureCount;
+    }
+
+    public String getLastFailure() {
+        return lastFailure;
+    }
+}

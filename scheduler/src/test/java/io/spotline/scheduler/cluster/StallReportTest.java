@@ -1,0 +1,74 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An unfinished job without progress is reported as stalled, with the reason. */
+class StallReportTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    private void advanceSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+    }
+
+    private void assertStalled(String expectedReason) {
+        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.STALLED);
+        assertThat(cluster.createReport().getStallReason()).contains(expectedReason);
+    }
+
+    private void assertRunning() {
+        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.RUNNING);
+    }
+
+    @Test
+    void reportsALongTaskAsRunning() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.startTask(cluster.leases.getFirst());
+
+        advanceSeconds(600);
+
+        assertRunning();
+    }
+
+    @Test
+    void reportsTheWaitForSlotsOfAnotherJobUntilATaskRuns() {
+        cluster.addWorker(1, 1);
+        cluster.priority = 1;
+        cluster.submitChain(8, 2, 4, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.startTask(cluster.leases.getFirst());
+        cluster.priority = 0;
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+
+        advanceSeconds(62);
+        assertStalled("other jobs use the slots");
+
+        cluster.finishStagesBefore(1);
+        List.copyOf(cluster.leases).forEach(cluster::startTask);
+        assertRunning();
+    }
+
+    @Test
+    void reportsThatTheOnlyLargeWorkerLacksTheStore() {
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 4);
+        cluster.reportEvent(2, WorkerEvent.newBuilder().setStoreReachable(false));
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+
+        advanceSeconds(5);
+        assertStalled("do not reach the store");
+
+        cluster.reportEvent(2, WorkerEvent.newBuilder().setStoreReachable(true));
+        assertRunning();
+    }
+}
