@@ -5,6 +5,7 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,11 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Divides the fleet between the jobs that need dedicated JVMs and all others. A worker changes its
- * JVM's owner by a restart, which keeps its partitions and loses its running attempts.
+ * JVM's owner by a restart, which keeps its partitions and loses its running attempts. Between
+ * owners of different priorities, it finishes those first.
  */
 public final class JvmAllocator {
     /** The owner of a JVM that runs all jobs without a need for a dedicated one. */
@@ -34,6 +38,9 @@ public final class JvmAllocator {
     private static final long RESTART_TIMEOUT_MICROS = 15_000_000;
 
     private static final long EXCHANGE_INTERVAL_MICROS = 3_000_000;
+
+    /** A peak of demand counts for this long, or workers would restart after every stage. */
+    private static final long PEAK_RETENTION_MICROS = 30_000_000;
 
     /**
      * Partitions are unavailable during a restart, so few workers that hold any restart at once.
@@ -55,7 +62,7 @@ public final class JvmAllocator {
     /** Empty while no job needs a dedicated JVM and no worker has one. */
     private final Map<Long, Member> membersByWorkerId = new LinkedHashMap<>();
 
-    private final Map<Long, Integer> demandsByOwnerId = new HashMap<>();
+    private final Map<Long, Demand> demandsByOwnerId = new HashMap<>();
     private final Set<Long> waitingJobIds = new HashSet<>();
     private boolean isActive;
     private long nextScanMicros;
@@ -63,6 +70,8 @@ public final class JvmAllocator {
 
     /** A registered or restarting worker, with the owner that its JVM has or will have. */
     private record Member(WorkerState worker, long ownerId, long lastSeenMicros) {}
+
+    private record Demand(int workerCount, long timeMicros) {}
 
     /** The jobs and the available workers of one owner. */
     private static final class Group {
@@ -73,10 +82,15 @@ public final class JvmAllocator {
         /** Includes the restarting workers. */
         int memberCount;
 
+        int demandCount;
         int targetCount;
 
         Group(long ownerId) {
             this.ownerId = ownerId;
+        }
+
+        long getPriority() {
+            return jobs.stream().mapToLong(JobRun::getPriority).max().orElse(Long.MIN_VALUE);
         }
     }
 
@@ -154,7 +168,11 @@ public final class JvmAllocator {
             demandsByOwnerId.clear();
             return;
         }
-        assignTargets(groups.values());
+        List<Group> rankedGroups =
+                groups.values().stream()
+                        .sorted(Comparator.comparingLong(Group::getPriority).reversed())
+                        .toList();
+        assignTargets(rankedGroups);
         groups.values().forEach(this::logWaitingJobs);
         Group sharedGroup = Objects.requireNonNull(groups.get(SHARED));
         for (Group donor : groups.values()) {
@@ -170,6 +188,7 @@ public final class JvmAllocator {
                 moveWorkers(donor, sharedGroup, donor.memberCount);
             }
         }
+        rankedGroups.forEach(group -> exchangeIneligibleWorker(group, rankedGroups));
         groups.values().forEach(group -> exchangeFailedWorker(group, groups.values()));
     }
 
@@ -186,6 +205,7 @@ public final class JvmAllocator {
     private void updateMembers() {
         long nowMicros = outbox.getNowMicros();
         for (WorkerState worker : fleet.getWorkers()) {
+            worker.isChangingJvm = false;
             if (worker.isDraining || !worker.isHealthy() || worker.hasStoreQuarantine) {
                 membersByWorkerId.remove(worker.id);
             } else if (!isRestarting(worker)) {
@@ -201,9 +221,14 @@ public final class JvmAllocator {
     /** Returns the groups by owner, in the order of their oldest jobs. One is the shared group. */
     private Map<Long, Group> createGroups() {
         Map<Long, Group> groups = new LinkedHashMap<>();
+        long workerCount =
+                fleet.getWorkerCount()
+                        + membersByWorkerId.values().stream()
+                                .filter(member -> !member.worker().isRegistered)
+                                .count();
         for (JobRun job : jobsById.values()) {
             Group group = groups.computeIfAbsent(job.getJvmOwnerId(), Group::new);
-            if (job.submission.getOptions().getMinWorkerCount() <= membersByWorkerId.size()) {
+            if (job.submission.getOptions().getMinWorkerCount() <= workerCount) {
                 group.jobs.add(job);
             }
         }
@@ -227,26 +252,45 @@ public final class JvmAllocator {
                 .anyMatch(job -> job.failedMachineIds.contains(worker.machineId));
     }
 
-    /** Max-min fairness. With fewer workers than groups, the youngest groups wait. */
-    private void assignTargets(Collection<Group> groups) {
-        List<Group> unsatisfiedGroups = new ArrayList<>();
-        for (Group group : groups) {
+    /**
+     * By priority, and with max-min fairness within one. With fewer workers than groups, the
+     * youngest groups wait.
+     */
+    private void assignTargets(List<Group> rankedGroups) {
+        Map<Long, List<Group>> groupsByPriority = new LinkedHashMap<>();
+        for (Group group : rankedGroups) {
             if (!group.jobs.isEmpty()) {
-                // The peak counts, or workers would restart at the end of every stage.
-                demandsByOwnerId.merge(group.ownerId, estimateDemand(group), Math::max);
-                unsatisfiedGroups.add(group);
+                group.demandCount = updateDemand(group);
+                groupsByPriority
+                        .computeIfAbsent(group.getPriority(), _ -> new ArrayList<>())
+                        .add(group);
             }
         }
         int remainingCount = membersByWorkerId.size();
-        while (remainingCount > 0 && !unsatisfiedGroups.isEmpty()) {
-            for (Group group : unsatisfiedGroups) {
-                if (remainingCount-- > 0) {
-                    group.targetCount++;
+        for (List<Group> unsatisfiedGroups : groupsByPriority.values()) {
+            while (remainingCount > 0 && !unsatisfiedGroups.isEmpty()) {
+                for (Group group : unsatisfiedGroups) {
+                    if (remainingCount-- > 0) {
+                        group.targetCount++;
+                    }
                 }
+                unsatisfiedGroups.removeIf(group -> group.targetCount >= group.demandCount);
             }
-            unsatisfiedGroups.removeIf(
-                    group -> group.targetCount >= demandsByOwnerId.getOrDefault(group.ownerId, 0));
         }
+    }
+
+    /** An expired peak falls to twice the estimate, to which a saturated group would grow again. */
+    private int updateDemand(Group group) {
+        long nowMicros = outbox.getNowMicros();
+        int estimate = estimateDemand(group);
+        Demand peak = demandsByOwnerId.get(group.ownerId);
+        if (peak == null || 2L * estimate >= peak.workerCount()) {
+            peak = new Demand(Math.max(estimate, peak == null ? 0 : peak.workerCount()), nowMicros);
+        } else if (nowMicros - peak.timeMicros() > PEAK_RETENTION_MICROS) {
+            peak = new Demand(2 * estimate, nowMicros);
+        }
+        demandsByOwnerId.put(group.ownerId, peak);
+        return peak.workerCount();
     }
 
     private void logWaitingJobs(Group group) {
@@ -256,7 +300,7 @@ public final class JvmAllocator {
             } else if (waitingJobIds.add(job.id)) {
                 outbox.logMessage(
                         job.id,
-                        "the job waits for a worker: older jobs, with which it cannot share a JVM, use all "
+                        "the job waits for a worker: older or more urgent jobs, with which it cannot share a JVM, use all "
                                 + membersByWorkerId.size());
             }
         }
@@ -283,13 +327,23 @@ public final class JvmAllocator {
     private void moveWorkers(Group donor, Group recipient, int workerCount) {
         long restartingCount = countRestartingWorkers();
         double restartingLimit = MAX_RESTARTING_FRACTION * membersByWorkerId.size();
-        for (int index = 0; index < workerCount && !donor.workers.isEmpty(); index++) {
-            WorkerState worker = donor.workers.getFirst();
+        for (WorkerState worker : donor.workers.stream().limit(Math.max(0, workerCount)).toList()) {
             if (restartingCount++ >= restartingLimit && worker.storedBytes > 0) {
                 return;
             }
-            moveWorker(worker, donor, recipient);
+            if (prepareMove(worker, donor, recipient)) {
+                moveWorker(worker, donor, recipient);
+            }
         }
+    }
+
+    /** Returns whether {@code worker} may restart now. Otherwise it gets no new attempts. */
+    private static boolean prepareMove(WorkerState worker, Group donor, Group recipient) {
+        worker.isChangingJvm =
+                worker.load > 0
+                        && !donor.jobs.isEmpty()
+                        && donor.getPriority() != recipient.getPriority();
+        return !worker.isChangingJvm;
     }
 
     private void moveWorker(WorkerState worker, Group donor, Group recipient) {
@@ -301,6 +355,57 @@ public final class JvmAllocator {
         membersByWorkerId.put(
                 worker.id, new Member(worker, recipient.ownerId, outbox.getNowMicros()));
         outbox.getMessage(worker).setNextJvmOwnerJobId(recipient.ownerId);
+    }
+
+    /** Gives {@code group} a worker for a command that none of its own may run. */
+    private void exchangeIneligibleWorker(Group group, List<Group> rankedGroups) {
+        if (group.workers.size() < group.memberCount || group.targetCount == 0) {
+            return;
+        }
+        Optional<StageRun> stage =
+                streamActiveCommands(group)
+                        .filter(command -> countEligibleWorkers(group, command) == 0)
+                        .findFirst();
+        Optional<WorkerState> spareWorker =
+                group.workers.stream().filter(worker -> !isEssential(worker, group)).findFirst();
+        if (stage.isEmpty() || spareWorker.isEmpty()) {
+            return;
+        }
+        for (Group donor : rankedGroups.reversed()) {
+            boolean outranksDonor = rankedGroups.indexOf(group) < rankedGroups.indexOf(donor);
+            for (WorkerState worker : donor.workers) {
+                if (fleet.mayRunStage(worker, stage.get())
+                        && (outranksDonor || !isEssential(worker, donor))) {
+                    if (prepareMove(worker, donor, group)) {
+                        moveWorker(worker, donor, group);
+                        moveWorker(spareWorker.get(), group, donor);
+                    }
+                    return;
+                }
+            }
+        }
+    }
+
+    private static Stream<StageRun> streamActiveCommands(Group group) {
+        return group.jobs.stream()
+                .flatMap(job -> job.heavyStages.stream())
+                .filter(
+                        stage ->
+                                !stage.lineage.runnableRanks.isEmpty()
+                                        || !stage.attempts.isEmpty());
+    }
+
+    private long countEligibleWorkers(Group group, StageRun stage) {
+        return group.workers.stream().filter(worker -> fleet.mayRunStage(worker, stage)).count();
+    }
+
+    /** Returns whether {@code worker} is the only one of {@code group} for one of its commands. */
+    private boolean isEssential(WorkerState worker, Group group) {
+        return streamActiveCommands(group)
+                .anyMatch(
+                        stage ->
+                                fleet.mayRunStage(worker, stage)
+                                        && countEligibleWorkers(group, stage) == 1);
     }
 
     /** Only another machine shows whether a job's failures are those of its few workers. */

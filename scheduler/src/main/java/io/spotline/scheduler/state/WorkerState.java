@@ -52,6 +52,9 @@ public final class WorkerState {
     /** See {@code Registration.jvm_owner_job_id}. */
     public long jvmOwnerJobId;
 
+    /** Whether the worker gets no new attempts, because its JVM restarts after the current ones. */
+    public boolean isChangingJvm;
+
     public boolean isReleased;
 
     /** Changed by {@link Fleet#setHealth}. */
@@ -140,7 +143,7 @@ public final class WorkerState {
 
     /** Returns whether this worker's JVM may run the code of {@code job}. */
     public boolean canLoadJob(JobRun job) {
-        return jvmOwnerJobId == job.getJvmOwnerId();
+        return jvmOwnerJobId == job.getJvmOwnerId() && !isChangingJvm;
     }
 
     /** Returns whether the worker has the cores and the memory for one task of {@code stage}. */

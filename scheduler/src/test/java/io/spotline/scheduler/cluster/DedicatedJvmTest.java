@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JvmRequest;
@@ -25,6 +26,7 @@ class DedicatedJvmTest {
     private static final long OLD_JOB_ID = 7;
     private static final long NEW_JOB_ID = 8;
     private static final long ID_STEP = 1000;
+    private static final long LARGE_MACHINE = 99;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final Map<Long, Long> ownerIdsByWorkerId = new LinkedHashMap<>();
@@ -45,7 +47,7 @@ class DedicatedJvmTest {
     private void registerWorker(long workerId, long ownerId, ProcessCrash.Builder crash) {
         ownerIdsByWorkerId.put(workerId, ownerId);
         Registration.Builder registration =
-                cluster.createRegistration(workerId, 1)
+                cluster.createRegistration(workerId, workerId % ID_STEP == LARGE_MACHINE ? 4 : 1)
                         .setMachineId("machine-" + workerId % ID_STEP)
                         .setJvmOwnerJobId(ownerId);
         if (workerId > ID_STEP) {
@@ -116,6 +118,73 @@ class DedicatedJvmTest {
         endJob(NEW_JOB_ID);
         assertThat(countWorkers(0)).isEqualTo(10);
         assertThat(restartCount).isEqualTo(10);
+    }
+
+    private void submitJob(long jobId, int priority, int taskCount) {
+        cluster.priority = priority;
+        cluster.submitChain(jobId, 2, taskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+    }
+
+    @Test
+    void takesOnlyWorkersThatAHigherPriorityHasNotNeededForAWhile() {
+        for (long workerId = 1; workerId <= 8; workerId++) {
+            registerWorker(workerId, 0, ProcessCrash.newBuilder());
+        }
+        cluster.submitChain(OLD_JOB_ID, 1, 100, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        submitJob(NEW_JOB_ID, -10, 100);
+
+        requestJvm(NEW_JOB_ID);
+        assertThat(restartCount).isZero();
+
+        for (int count = 0; count < 99; count++) {
+            cluster.finishTask(1);
+        }
+        List<Lease> lastLeases = listLeases(OLD_JOB_ID);
+        for (int count = 0; count < 20; count++) {
+            applyAssignments();
+        }
+        assertThat(countWorkers(NEW_JOB_ID)).isGreaterThanOrEqualTo(4);
+        assertThat(listLeases(OLD_JOB_ID)).containsAll(lastLeases);
+    }
+
+    @Test
+    void movesAWorkerToAHigherPriorityAfterItsAttempts() {
+        startJobs(1, 100, 0);
+        submitJob(NEW_JOB_ID, 10, 100);
+
+        requestJvm(NEW_JOB_ID);
+        assertThat(restartCount).isZero();
+
+        listLeases(OLD_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
+        applyAssignments();
+        assertThat(countWorkers(NEW_JOB_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void givesALargeCommandTheOnlyLargeWorker() {
+        registerWorker(LARGE_MACHINE, 0, ProcessCrash.newBuilder());
+        startJobs(3, 100, 0);
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        submitJob(NEW_JOB_ID, 0, 1);
+
+        requestJvm(NEW_JOB_ID);
+
+        assertThat(listLeases(NEW_JOB_ID))
+                .singleElement()
+                .matches(lease -> lease.workerId() % ID_STEP == LARGE_MACHINE);
+    }
+
+    @Test
+    void countsAWorkerWithoutTheStoreTowardsTheMinimum() {
+        startJobs(4, 100, 0);
+        cluster.reportEvent(4, WorkerEvent.newBuilder().setStoreReachable(false));
+        applyAssignments();
+        cluster.minWorkerCount = 4;
+        submitJob(NEW_JOB_ID, 0, 1);
+
+        requestJvm(NEW_JOB_ID);
+
+        assertThat(listLeases(NEW_JOB_ID)).isNotEmpty();
     }
 
     @Test
