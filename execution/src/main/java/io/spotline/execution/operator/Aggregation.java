@@ -28,6 +28,8 @@ public final class Aggregation<K, T, P, R> {
     // Null if the records are the partial values.
     private final @Nullable Function<? super T, ? extends P> createPartial;
     final Fold<P, ?> fold;
+    // Whether this is the combiner of a SharedCombiner.
+    boolean isShared;
     // Null if the partial values are the results.
     private final @Nullable BiFunction<? super K, ? super P, ? extends R> createResult;
 
@@ -110,8 +112,11 @@ public final class Aggregation<K, T, P, R> {
             Codec<Object> codec,
             UnaryOperator<Object> retainRecord,
             BinaryOperator<Object> merge) {
-        return new Aggregation<>(
-                key, () -> retainRecord, () -> codec, null, new Fold.Merge<>(merge), null);
+        Aggregation<K, T, Object, Object> aggregation =
+                new Aggregation<>(
+                        key, () -> retainRecord, () -> codec, null, new Fold.Merge<>(merge), null);
+        aggregation.isShared = true;
+        return aggregation;
     }
 
     /** The fold retains the result of {@code merge}, which may reuse its arrays and lists. */

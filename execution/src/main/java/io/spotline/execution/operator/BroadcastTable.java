@@ -2,6 +2,7 @@ package io.spotline.execution.operator;
 
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
+import io.spotline.execution.codec.HeapSizes;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.EntrySorter;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of a table by key. Immutable, so a worker's tasks can share a broadcast one. */
 interface BroadcastTable<V> {
-    /** The approximate heap cost of a decoded record and its index, beyond twice its encoding. */
-    int RECORD_OVERHEAD_BYTES = 96;
+    /** The approximate heap cost of a record's index, beyond its encoding, which is sorted. */
+    int RECORD_OVERHEAD_BYTES = 64;
 
     /** Returns the values of the builder's key in value order. */
     List<V> findValues(EntryBuilder key);
@@ -124,6 +125,10 @@ interface BroadcastTable<V> {
                 .openView(task);
     }
 
+    private static long estimateRowBytes(Object row) {
+        return row instanceof ResponseCodec.AbsentKey ? 0 : HeapSizes.estimateBytes(row);
+    }
+
     private static <V> Shared<V> buildTable(
             OperatorContext context,
             EntryLayout layout,
@@ -144,7 +149,9 @@ interface BroadcastTable<V> {
                                     try {
                                         EntryBuilder entry = encodeEntry.apply(record);
                                         heapBytes[0] +=
-                                                2L * entry.getEntryLength() + RECORD_OVERHEAD_BYTES;
+                                                entry.getEntryLength()
+                                                        + estimateRowBytes(record)
+                                                        + RECORD_OVERHEAD_BYTES;
                                         sorter.addEntry(entry);
                                     } catch (Throwable cause) {
                                         throw context.recordFailure(record, cause);

@@ -3,6 +3,7 @@ package io.spotline.execution.operator;
 import io.spotline.api.Emitter;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Copiers;
+import io.spotline.execution.codec.HeapSizes;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.KeyTable;
 import java.util.ArrayList;
@@ -22,6 +23,12 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     // The estimated encoded size of all accumulators, which a merge can make larger than its input.
     private static final int MAX_ACCUMULATOR_BYTES = 2 * MAX_INPUT_BYTES;
     private static final int MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT = 3;
+    // Samples can miss every large value, so the heap of the values that the table retains counts
+    // too.
+    private static final int MAX_RETAINED_BYTES = 4 * MAX_INPUT_BYTES;
+    // A larger record bypasses a shared table, whose entry would hold it once per aggregation.
+    private static final int MAX_SHARED_RECORD_BYTES = 1 << 20;
+    private static final int MIN_PLAN_VERSION_WITH_HEAP_LIMITS = 4;
     private static final int ACCUMULATOR_SAMPLE_STRIDE = 7919;
     private static final double ACCUMULATOR_SAMPLE_WEIGHT = 1.0 / 8;
     private static final int MAX_SIZE_SAMPLE_INTERVAL = 64;
@@ -61,6 +68,8 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private int recordsUntilSizeSample;
     private final boolean isDeferring;
     private final boolean limitsAccumulators;
+    private final boolean limitsHeap;
+    private long retainedBytes;
     private final int shortProbeRecordCount;
     private int sampledIndex;
     private int checksUntilAccumulatorSample;
@@ -81,6 +90,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 fold instanceof Fold.Merge
                         && context.task().getPlanVersion()
                                 >= MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT;
+        this.limitsHeap = context.task().getPlanVersion() >= MIN_PLAN_VERSION_WITH_HEAP_LIMITS;
         this.shortProbeRecordCount =
                 context.task().getTask().getLayout().getRunStep() > 1
                         ? SHORT_PROBE_RECORD_COUNT
@@ -108,6 +118,12 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 appendPartial(partial);
             } else if (accumulators.size() >= MIN_PREFETCHED_KEY_COUNT && isDeferring) {
                 deferPartial(partial);
+            } else if (limitsHeap
+                    && aggregation.isShared
+                    && HeapSizes.estimateBytes(record) > MAX_SHARED_RECORD_BYTES) {
+                flushTable();
+                keyEncoder.encodeKeyOf(record);
+                appendPartial(partial);
             } else {
                 // The table retains the value, and its producer may reuse it.
                 combinePartial(partialCopier.apply(partial));
@@ -182,7 +198,11 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             accumulators.add(fold.createAccumulator(partial));
         }
         recordCount++;
+        if (limitsHeap && (index < 0 || fold instanceof Fold.Top)) {
+            retainedBytes += entry.getKeyLength() + HeapSizes.estimateBytes(partial);
+        }
         if (--recordsUntilSizeSample <= 0
+                || retainedBytes > MAX_RETAINED_BYTES
                 || recordCount == shortProbeRecordCount
                 || recordCount == PROBE_RECORD_COUNT
                 || accumulators.size() == MAX_KEY_COUNT) {
@@ -206,6 +226,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         boolean isFull =
                 keyCount == MAX_KEY_COUNT
                         || inputBytes > MAX_INPUT_BYTES
+                        || retainedBytes > MAX_RETAINED_BYTES
                         || meanAccumulatorBytes * keyCount > MAX_ACCUMULATOR_BYTES;
 
         boolean isIneffective =
@@ -257,6 +278,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         accumulators.clear();
         recordCount = 0;
         inputBytes = 0;
+        retainedBytes = 0;
         meanAccumulatorBytes = 0;
     }
 

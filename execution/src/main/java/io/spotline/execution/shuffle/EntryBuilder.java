@@ -132,7 +132,7 @@ public final class EntryBuilder {
     }
 
     /** Returns the length of the key's encoding at {@code CONTENT_OFFSET}; 0 for a long key. */
-    int getKeyLength() {
+    public int getKeyLength() {
         return keyLength;
     }
 

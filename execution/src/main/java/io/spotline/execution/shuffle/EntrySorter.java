@@ -3,6 +3,7 @@ package io.spotline.execution.shuffle;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SpillFile;
 import io.spotline.execution.task.TaskContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntrySorter {
     static final int DEFAULT_SORTER_COUNT = 2;
+    private static final int MIN_MERGED_RUN_COUNT = 4;
     private static final int MAX_BATCH_BYTES = 1 << 30;
 
     private final TaskContext context;
@@ -19,6 +21,7 @@ public final class EntrySorter {
     private final long budgetBytes;
     private @Nullable SpillFile runFile;
     private @Nullable RunMerger merger;
+    private int maxEntryBytes = 1;
 
     public EntrySorter(TaskContext context, EntryLayout layout) {
         this(context, layout, DEFAULT_SORTER_COUNT);
@@ -60,7 +63,23 @@ public final class EntrySorter {
             batch.sortEntries();
         } else {
             spillRun(runFile);
-            merger = new RunMerger(context, group, batch, budgetBytes, runFile.openRuns());
+            List<SegmentReader> runs = runFile.openRuns();
+            // A merge holds at least one entry of each run.
+            int maxRunCount =
+                    Math.clamp(
+                            budgetBytes / maxEntryBytes, MIN_MERGED_RUN_COUNT, Integer.MAX_VALUE);
+            while (runs.size() > maxRunCount) {
+                SpillFile mergedFile = new SpillFile(context);
+                for (int index = 0; index < runs.size(); index += maxRunCount) {
+                    List<SegmentReader> merged =
+                            runs.subList(index, Math.min(runs.size(), index + maxRunCount));
+                    new RunMerger(context, group, batch, budgetBytes, merged).writeRun(mergedFile);
+                }
+                runFile.close();
+                runFile = mergedFile;
+                runs = mergedFile.openRuns();
+            }
+            merger = new RunMerger(context, group, batch, budgetBytes, runs);
         }
     }
 
@@ -99,8 +118,9 @@ public final class EntrySorter {
         while (batch.nextGroup()) {
             for (int index = group.startIndex; index < group.endIndex; index++) {
                 int offset = (int) (group.references[index] & group.offsetMask);
-                file.appendRecords(
-                        0, group.data, offset, EntryLayout.findEnd(group.data, offset) - offset);
+                int length = EntryLayout.findEnd(group.data, offset) - offset;
+                maxEntryBytes = Math.max(maxEntryBytes, length);
+                file.appendRecords(0, group.data, offset, length);
             }
         }
         file.endRun();

@@ -70,6 +70,15 @@ final class RunMerger {
         return true;
     }
 
+    /** Appends all entries to {@code file} as one run. */
+    void writeRun(SpillFile file) {
+        for (Run run; (run = runs.poll()) != null; advanceRun(run)) {
+            BlockCursor entry = run.cursor;
+            file.appendRecords(0, entry.getData(), entry.getEntryOffset(), entry.getEntryLength());
+        }
+        file.endRun();
+    }
+
     private boolean hasGroupKey(BlockCursor entry) {
         return group.layout.hasEqualKeys(group.data, 0, entry.getData(), entry.getEntryOffset());
     }

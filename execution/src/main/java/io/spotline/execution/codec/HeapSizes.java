@@ -1,0 +1,78 @@
+package io.spotline.execution.codec;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Array;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the heap that a decoded value occupies, from its content alone. */
+public final class HeapSizes {
+    private static final int OBJECT_BYTES = 24;
+    private static final int FIELD_BYTES = 8;
+
+    /** {@code getters} has only the components that are objects. */
+    private record RecordShape(int shallowBytes, List<MethodHandle> getters) {}
+
+    private static final ClassValue<RecordShape> SHAPES =
+            new ClassValue<>() {
+                @Override
+                protected RecordShape computeValue(Class<?> type) {
+                    var record = (DataType.Composite) DataType.analyzeType(type);
+                    return new RecordShape(
+                            OBJECT_BYTES + FIELD_BYTES * record.components().size(),
+                            record.components().stream()
+                                    .filter(component -> !component.declaredType().isPrimitive())
+                                    .map(
+                                            component ->
+                                                    RecordCodecGenerator.findGetter(
+                                                            record, component))
+                                    .toList());
+                }
+            };
+
+    private HeapSizes() {}
+
+    /** {@code value} has a supported type, or is an array or a list of such values. */
+    public static long estimateBytes(@Nullable Object value) {
+        return switch (value) {
+            case null -> 0;
+            case String text -> 2L * OBJECT_BYTES + text.length();
+            case Record record -> estimateRecordBytes(record);
+            case BigInteger number -> 2L * OBJECT_BYTES + number.bitLength() / Byte.SIZE;
+            case BigDecimal number -> OBJECT_BYTES + estimateBytes(number.unscaledValue());
+            case byte[] bytes -> (long) OBJECT_BYTES + bytes.length;
+            case Object[] elements -> estimateBytes(Arrays.asList(elements));
+            case List<?> elements -> {
+                long byteCount = 2L * OBJECT_BYTES;
+                for (Object element : elements) {
+                    byteCount += FIELD_BYTES + estimateBytes(element);
+                }
+                yield byteCount;
+            }
+            default ->
+                    OBJECT_BYTES
+                            + (value.getClass().isArray()
+                                    ? (long) FIELD_BYTES * Array.getLength(value)
+                                    : 0);
+        };
+    }
+
+    private static long estimateRecordBytes(Object record) {
+        RecordShape shape = SHAPES.get(record.getClass());
+        long byteCount = shape.shallowBytes();
+        try {
+            for (MethodHandle getter : shape.getters()) {
+                byteCount += estimateBytes((Object) getter.invokeExact(record));
+            }
+        } catch (RuntimeException | Error exception) {
+            throw exception;
+        } catch (Throwable exception) {
+            throw new UndeclaredThrowableException(exception);
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,116 @@
+package io.spotline.execution.operator;
+
+import static io.spotline.execution.TestJobs.LARGE_BUDGET;
+import static io.spotline.execution.TestJobs.TINY_BUDGET;
+import static io.spotline.execution.TestJobs.runJob;
+import static io.spotline.execution.operator.OperatorFixtures.createNumbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.api.Job;
+import io.spotline.api.KeyedDataset;
+import io.spotline.execution.TestJobs.Result;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Operators bound the heap that large or unevenly sized records occupy. */
+class HeapLimitsTest {
+    record Words(long key, List<String> words) {}
+
+    record Blob(long id, byte[] bytes) {}
+
+    @Test
+    @SuppressWarnings({
+        "ReferenceEquality",
+        "IdentityBinaryExpression"
+    }) // Only a table on the heap returns one instance twice.
+    void mapsATableWhoseDecodedRowsExceedTheBudget() throws Exception {
+        Job job =
+                pipeline ->
+                        pipeline.range(1)
+                                .flatMapWithLookup(
+                                        pipeline.range(4)
+                                                .map(
+                                                        Words.class,
+                                                        key ->
+                                                                new Words(
+                                                                        key,
+                                                                        Collections.nCopies(
+                                                                                200, "a")))
+                                                .keyByLong(Words::key),
+                                        Boolean.class,
+                                        (key, lookup, output) ->
+                                                output.emit(
+                                                        lookup.getAll(key).getFirst()
+                                                                == lookup.getAll(key).getFirst()))
+                                .writeTsv("isOnHeap");
+
+        assertThat(runJob(job, TINY_BUDGET).getLines("isOnHeap")).containsExactly("false");
+    }
+
+    @Test
+    void flushesACombinerWhoseSamplesMissTheLargeKeys() throws Exception {
+        int keyCount = 500;
+        Job job =
+                pipeline ->
+                        createNumbers(pipeline, 4 * keyCount, 1)
+                                .map(
+                                        String.class,
+                                        index ->
+                                                index % 2 == 0
+                                                        ? ">"
+                                                        : "A".repeat(160_000)
+                                                                + index / 2 % keyCount)
+                                .distinct()
+                                .map(Integer.class, String::length)
+                                .writeTsv("lengths");
+
+        Result result = runJob(job, LARGE_BUDGET);
+
+        assertThat(result.getLines("lengths")).hasSize(1 + keyCount);
+        assertThat(result.partitions().getFirst().getRecordCount()).isGreaterThan(1 + keyCount);
+    }
+
+    @Test
+    void mergesRunsOfLargeRecordsInStablePasses() throws Exception {
+        int recordCount = 300;
+        int recordBytes = 10_000;
+        Job job =
+                pipeline ->
+                        createNumbers(pipeline, recordCount, 1)
+                                .map(Blob.class, id -> new Blob(id, new byte[recordBytes]))
+                                .keyByLong(_ -> 0)
+                                .groupByKey(
+                                        Long.class,
+                                        (_, blobs, output) ->
+                                                blobs.forEach(blob -> output.emit(blob.id)))
+                                .writeTsv("ids");
+
+        Result result = runJob(job, TINY_BUDGET);
+
+        assertThat(result.getLines("ids"))
+                .isEqualTo(LongStream.range(0, recordCount).mapToObj(Long::toString).toList());
+        assertThat(result.getSpilledBytes()).isGreaterThan(5L * recordCount * recordBytes);
+    }
+
+    @Test
+    void bypassesASharedCombinerWithALargeRecord() throws Exception {
+        Job job =
+                pipeline -> {
+                    KeyedDataset<Long, Blob> blobs =
+                            createNumbers(pipeline, 3, 1)
+                                    .map(
+                                            Blob.class,
+                                            id -> new Blob(id, new byte[id == 1 ? 24 << 20 : 1]))
+                                    .keyByLong(blob -> blob.id / 2);
+                    for (String name : List.of("a", "b", "c")) {
+                        blobs.reduceByKey((_, last) -> last)
+                                .map(Long.class, Blob::id)
+                                .writeTsv(name);
+                    }
+                };
+
+        assertThat(runJob(job, LARGE_BUDGET).getLines("c")).containsExactlyInAnyOrder("1", "2");
+    }
+}
