@@ -204,7 +204,8 @@ public final class FleetController {
         ledger.observeWorkers(fleet.getWorkers(), nowSeconds);
         Map<String, Integer> workerCountsByPool = new HashMap<>();
         for (WorkerState worker : fleet.getWorkers()) {
-            if (!worker.isDraining || (worker.isRetiring && !worker.isReleased)) {
+            if (!worker.needsReplacement
+                    && (!worker.isDraining || (worker.isRetiring && !worker.isReleased))) {
                 workerCountsByPool.merge(worker.pool, 1, Integer::sum);
             }
         }
@@ -302,6 +303,7 @@ public final class FleetController {
                         Math.max(urgentCount, pace.steadyFraction() * usableCount)),
                 toManagedCount.applyAsInt(urgentCount),
                 toManagedCount.applyAsInt(onDemandCount),
+                toManagedCount.applyAsInt(floorCount),
                 pace.isTight());
     }
 

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.SchedulerConfig;
+import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
@@ -175,7 +176,10 @@ public final class FleetSizer {
                 widestTaskCount =
                         Math.max(widestTaskCount, taskSlotCount * stage.partitions.size());
                 long unfinishedCount =
-                        taskSlotCount * (stage.partitions.size() - stage.results.count);
+                        taskSlotCount
+                                * (stage.partitions.size()
+                                        - stage.results.count
+                                        + countExtraParts(stage));
                 if (stage.sourceBytes > 0 && unfinishedCount > 0) {
                     readingStages.add(stage);
                     readingTaskCount += unfinishedCount;
@@ -184,6 +188,9 @@ public final class FleetSizer {
                 }
             }
             long width = Math.max(widestTaskCount, readingTaskCount + computingTaskCount);
+            if (job.needsDedicatedJvm) {
+                width = (long) (Math.ceil(width / slotsPerWorker) * slotsPerWorker);
+            }
             if (readingStages.size() > previousReadingCount) {
                 readingJobsWidth += width;
                 otherTaskCount += computingTaskCount;
@@ -207,6 +214,25 @@ public final class FleetSizer {
         return Math.max(
                 Math.max(1, minCount),
                 limitCount((long) readingCount + countWorkers(otherTaskCount)));
+    }
+
+    /**
+     * Returns the number of further tasks into which the attempts of {@code stage} can be divided,
+     * if each is to outlast the startup of its worker.
+     */
+    private long countExtraParts(StageRun stage) {
+        double partCount = 0;
+        for (Attempt attempt : stage.attempts) {
+            double remainingSeconds = (attempt.forecast.endMicros - outbox.getNowMicros()) / 1e6;
+            partCount +=
+                    Math.clamp(
+                            remainingSeconds / startupSeconds - 1,
+                            0,
+                            (double) attempt.forecast.divisibleCount);
+        }
+        // The attempts of a task that is divided already are such parts.
+        long taskCount = stage.attempts.stream().map(attempt -> attempt.task).distinct().count();
+        return partCount < 1 ? 0 : (long) partCount + stage.attempts.size() - taskCount;
     }
 
     /** Returns the share of a worker's slots that one task of {@code stage} needs. */
@@ -234,7 +260,10 @@ public final class FleetSizer {
     }
 
     private int countActiveWorkers() {
-        return fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+        return (int)
+                fleet.getWorkers().stream()
+                        .filter(worker -> !worker.isDraining && !worker.needsReplacement)
+                        .count();
     }
 
     private int countWorkers(long taskCount) {

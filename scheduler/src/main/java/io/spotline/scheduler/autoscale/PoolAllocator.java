@@ -33,6 +33,11 @@ final class PoolAllocator {
                                             : share.getTargetCount())
                     .thenComparingDouble(share -> share.pool.getFailureSeconds());
 
+    /** Registered workers stay in preference to starting machines, and in equal shares. */
+    private static final Comparator<Share> RETENTION_ORDER =
+            Comparator.<Share, Boolean>comparing(share -> share.keptCount >= share.workerCount)
+                    .thenComparingInt(share -> share.keptCount);
+
     /** A pool's costs, which include the work lost to revocations, and its machines. */
     static final class Share {
         final Pool pool;
@@ -72,12 +77,16 @@ final class PoolAllocator {
         }
     }
 
-    /** Worker counts for {@link DeadlinePlanner.Pace}'s fractions, at most {@code usableCount}. */
+    /**
+     * Worker counts for {@link DeadlinePlanner.Pace}'s fractions, at most {@code usableCount}.
+     * Releases leave {@code floorCount} registered workers.
+     */
     record Demand(
             int usableCount,
             int steadyCount,
             int urgentCount,
             int onDemandCount,
+            int floorCount,
             boolean isTight) {}
 
     private final Demand demand;
@@ -114,12 +123,17 @@ final class PoolAllocator {
                     demand.isTight()
                             ? 0
                             : (int) Math.ceil(EXCHANGE_FRACTION * demand.usableCount());
-            allocateTier(
-                    tier,
+            int totalCount =
                     tier.stream().allMatch(share -> share.pool.isSpiking())
                             ? demand.urgentCount()
-                            : demand.steadyCount(),
-                    keptCount + Math.min(expectedCount, exchangeLimit));
+                            : demand.steadyCount();
+            int pendingCount = keptCount - keptWorkerCount + expectedCount;
+            int exchangeCount =
+                    Math.clamp(
+                            totalCount - demand.floorCount(),
+                            0,
+                            Math.min(pendingCount, exchangeLimit));
+            allocateTier(tier, totalCount, keptWorkerCount + exchangeCount);
             startIndex = endIndex;
         }
         // On-demand workers have their own limit, so they stay until their successors register.
@@ -153,7 +167,7 @@ final class PoolAllocator {
         for (int count = Math.min(existingCount, keepLimit); count > 0; count--) {
             tier.stream()
                     .filter(share -> share.keptCount < share.workerCount + share.startingCount)
-                    .min(Comparator.comparingInt(share -> share.keptCount))
+                    .min(RETENTION_ORDER)
                     .ifPresent(share -> share.keptCount++);
         }
         for (Share share : tier) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Drains the workers that the jobs cannot use. {@link WorkerLifecycle} releases them afterwards.
@@ -44,7 +45,20 @@ public final class WorkerRetirement {
 
     /** Starts or withdraws drains, so that {@code targetCount} workers do not drain. */
     void adjustRetirements(int targetCount, Predicate<WorkerState> isDispensable) {
-        changeRetirements(_ -> true, fleet.getWorkersByLoad().size() - targetCount, isDispensable);
+        retireUnusableWorkers(_ -> true);
+        changeRetirements(
+                _ -> true, (int) streamUsableWorkers().count() - targetCount, isDispensable);
+    }
+
+    private Stream<WorkerState> streamUsableWorkers() {
+        return fleet.getWorkersByLoad().stream().filter(worker -> !worker.needsReplacement);
+    }
+
+    /** One with data stays, because all workers may have lost the store for a while. */
+    private void retireUnusableWorkers(Predicate<WorkerState> filter) {
+        retireWorkers(
+                fleet.getWorkerCount(),
+                filter.and(worker -> worker.needsReplacement && worker.getUsedBytes() == 0));
     }
 
     /**
@@ -61,9 +75,10 @@ public final class WorkerRetirement {
             changeRetirements(_ -> true, -fleet.getWorkerCount(), isDispensable);
             return;
         }
+        retireUnusableWorkers(worker -> targetsByPool.containsKey(worker.pool));
         Map<String, Integer> excessCountsByPool = new TreeMap<>();
         targetsByPool.forEach((pool, targetCount) -> excessCountsByPool.put(pool, -targetCount));
-        fleet.getWorkersByLoad()
+        streamUsableWorkers()
                 .forEach(
                         worker ->
                                 excessCountsByPool.computeIfPresent(
@@ -107,12 +122,15 @@ public final class WorkerRetirement {
     private void changeRetirements(
             Predicate<WorkerState> filter, int excessCount, Predicate<WorkerState> isDispensable) {
         if (excessCount > 0) {
-            retireWorkers(excessCount, filter.and(isDispensable));
+            retireWorkers(
+                    excessCount, filter.and(isDispensable).and(worker -> !worker.needsReplacement));
             return;
         }
         fleet.getDrainingWorkers().stream()
                 .filter(filter)
-                .filter(worker -> worker.isRetiring && !worker.isReleased)
+                .filter(
+                        worker ->
+                                worker.isRetiring && !worker.isReleased && !worker.needsReplacement)
                 .limit(-excessCount)
                 .toList()
                 .forEach(fleet::withdrawRetirement);

@@ -43,6 +43,9 @@ public final class HealthMonitor {
     /** Workers notice the start and the end of a store outage within about this time. */
     private static final long STORE_QUARANTINE_DELAY_MICROS = 2_000_000;
 
+    /** Longer than the leader needs to notice an outage of the store itself. */
+    private static final long REPLACEMENT_DELAY_MICROS = 10_000_000;
+
     /** The limit for slow workers and those with broken links; at least one worker. */
     private static final double MAX_DRAINED_FRACTION = 0.25;
 
@@ -68,6 +71,9 @@ public final class HealthMonitor {
 
     /** For each worker that does not reach the store: since when others have reached it. */
     private final Map<WorkerState, Long> storeFaultMicrosByWorker = new LinkedHashMap<>();
+
+    /** When the leader, or every worker, last failed to reach the store. */
+    private long storeOutageMicros;
 
     private final LinkFailures links = new LinkFailures();
     private final TrafficPeaks traffic = new TrafficPeaks();
@@ -117,11 +123,15 @@ public final class HealthMonitor {
         if (!reachesStore) {
             storeFaultMicrosByWorker.putIfAbsent(worker, outbox.getNowMicros());
         } else if (storeFaultMicrosByWorker.remove(worker) != null) {
+            worker.needsReplacement = false;
             endStoreQuarantine(worker);
         }
     }
 
     public void recordLeaderStoreAccess(boolean reachesStore) {
+        if (!doesLeaderReachStore) {
+            storeFaultMicrosByWorker.replaceAll((_, _) -> outbox.getNowMicros());
+        }
         doesLeaderReachStore = reachesStore;
     }
 
@@ -209,11 +219,15 @@ public final class HealthMonitor {
         long nowMicros = outbox.getNowMicros();
         for (Map.Entry<WorkerState, Long> entry : storeFaultMicrosByWorker.entrySet()) {
             WorkerState worker = entry.getKey();
+            worker.needsReplacement =
+                    doesLeaderReachStore
+                            && nowMicros - entry.getValue() >= REPLACEMENT_DELAY_MICROS;
             if (!doesLeaderReachStore || fleet.mayUseStore(worker)) {
-                entry.setValue(nowMicros);
+                storeOutageMicros = nowMicros;
                 endStoreQuarantine(worker);
             } else if (!worker.hasStoreQuarantine
-                    && nowMicros - entry.getValue() >= STORE_QUARANTINE_DELAY_MICROS) {
+                    && nowMicros - Math.max(entry.getValue(), storeOutageMicros)
+                            >= STORE_QUARANTINE_DELAY_MICROS) {
                 worker.hasStoreQuarantine = true;
                 announceQuarantine(worker, STORE_REASON);
                 listener.handleStoreQuarantine(worker);

@@ -66,6 +66,12 @@ public final class WorkerState {
     /** Whether the worker has failed to reach the store for a while, although others reach it. */
     public boolean hasStoreQuarantine;
 
+    /**
+     * Whether the worker has failed to reach the store for a while, although the leader reaches it.
+     * Autoscaling does not count it.
+     */
+    public boolean needsReplacement;
+
     public long lastReportMicros;
     public long revocationMicros;
 

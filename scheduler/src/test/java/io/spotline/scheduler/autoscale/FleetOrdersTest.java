@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A controller without jobs, whose limit is 6 spot and 6 on-demand machines. */
 class FleetOrdersTest {
@@ -82,6 +84,31 @@ class FleetOrdersTest {
         assertThat(planLaunches())
                 .extracting(LaunchOrder::getPool, LaunchOrder::getMachineCount)
                 .containsExactly(tuple("a", 2), tuple("b", 2), tuple("c", 2));
+    }
+
+    @Test
+    void ordersAMachineInsteadOfAWorkerThatLacksTheStore() {
+        offerPool("a", 0.2);
+        addWorker("unmanaged");
+        report.clearMachines();
+        fleet.getWorkers().forEach(worker -> worker.needsReplacement = true);
+
+        assertThat(planLaunches()).extracting(LaunchOrder::getMachineCount).containsExactly(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.4, 4, 4", "0.4, 1, 3", "0.2, 4, 4"})
+    void keepsWorkersWhileTheirReplacementsStart(double price, int minCount, int expectedCount) {
+        offerPool("a", price);
+        offerPool("b", 0.2);
+        IntStream.range(0, 4).forEach(_ -> addWorker("a"));
+        IntStream.range(0, 4)
+                .forEach(
+                        index ->
+                                report.addMachinesBuilder().setMachineId("b" + index).setPool("b"));
+        controller.exchangeReport(report.build());
+
+        assertThat(controller.updateTargets(4, minCount, false)).containsEntry("a", expectedCount);
     }
 
     @Test

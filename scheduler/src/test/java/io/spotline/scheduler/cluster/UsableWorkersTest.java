@@ -2,17 +2,79 @@ package io.spotline.scheduler.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JvmRequest;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.PolicyKind;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class UsableWorkersTest {
     private static final long UPDATE_MICROS = 2_000_000;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
+
+    private void advanceSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+    }
+
+    @Test
+    void countsAWholeWorkerForADedicatedJvm() {
+        cluster.addWorker(1, 4);
+        cluster.submitChain(8, 1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        cluster.submitChain(9, 1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        cluster.reportEvent(
+                1, WorkerEvent.newBuilder().setJvmRequest(JvmRequest.newBuilder().setJobId(9)));
+
+        advanceSeconds(2);
+
+        assertThat(cluster.getUsableWorkerCount()).isEqualTo(2);
+    }
+
+    @Test
+    void countsThePartsOfALongDivisibleTask() {
+        cluster.addWorker(1, 1);
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        ScriptedCluster.Lease lease = cluster.leases.getFirst();
+        cluster.startTask(lease);
+        cluster.reportEvent(
+                1,
+                WorkerEvent.newBuilder()
+                        .setProgress(
+                                AttemptProgress.newBuilder()
+                                        .setAttemptId(lease.task().getAttemptId())
+                                        .setRemainingMicros(2_500_000_000L)
+                                        .setPositionCount(1000)
+                                        .setDivisibleCount(900)));
+
+        advanceSeconds(2);
+
+        assertThat(cluster.getUsableWorkerCount()).isEqualTo(10);
+    }
+
+    @Test
+    void releasesTheWorkerWithoutTheStoreAndKeepsAHealthyOne() {
+        cluster.autoscaling = new AutoscalingConfig(6, Duration.ofSeconds(30));
+        cluster.replaceLeader();
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+        cluster.reportEvent(2, WorkerEvent.newBuilder().setStoreReachable(false));
+
+        advanceSeconds(60);
+
+        assertThat(cluster.createWorkerStatuses())
+                .extracting(WorkerStatus::getDraining)
+                .containsExactly(false, true);
+    }
 
     @Test
     void keepsExistingWorkersAfterLastJobButRequestsNoOthers() {
