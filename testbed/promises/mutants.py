@@ -145,7 +145,7 @@ MUTANTS = {
         "coordinator_kill",
     ),
     "stalls": Mutant(
-        "StallDetector",
+        "Outages",
         "Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount)",
         "0",
         "worker_shortage",

@@ -381,6 +381,12 @@ class CheckTest(HistoryTestCase):
         self.assert_violation("stalls", "was running with fewer")
         self.assert_violation("stalls", "without ever having enough workers")
 
+    def test_rejects_running_job_without_progress(self) -> None:
+        calls = [
+            create_call("get", time, "running", compute_seconds=1) for time in (20, 100)
+        ]
+        self.assert_violation("stalls", "running without progress", *calls)
+
     def test_rejects_running_job_during_store_outage(self) -> None:
         outage = Fault("store_unreachable", 8, value=7)
         self.assert_violation("store_outages", "was still running", outage)

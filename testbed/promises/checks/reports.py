@@ -3,7 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline
@@ -15,6 +15,14 @@ from promises.reference import compute_row_delay_seconds
 STALL_DETECTION_SECONDS = 4
 # The leader probes the store for 3.5 s, and 1.5 s of slack.
 OUTAGE_DETECTION_SECONDS = 5
+# The leader reports a job without progress after 60 s, and 15 s of slack.
+MAX_IDLE_SECONDS = 75
+PROGRESS_FIELDS = (
+    "compute_seconds",
+    "restored_partition_count",
+    "saved_checkpoint_count",
+    "leader_change_count",
+)
 WALL_TIME_TOLERANCE_SECONDS = 1
 # The leader replicates each job's accounting at this interval.
 ACCOUNTING_INTERVAL_SECONDS = 1
@@ -70,6 +78,20 @@ def check_stalls(timeline: Timeline) -> Iterator[str]:
                 and not report.get("stall_reason")
             ):
                 yield f"{job} was stalled without a reason"
+        yield from find_idle_running_periods(job)
+
+
+def find_idle_running_periods(job: Job) -> Iterator[str]:
+    """A job whose counters stand still for MAX_IDLE_SECONDS is not reported as running."""
+    observations = [item for item in job.observations if item[0].operation == "get"]
+    for (state, *_), group in groupby(
+        observations,
+        lambda item: [item[1].get(name) for name in ("state", *PROGRESS_FIELDS)],
+    ):
+        calls = [call for call, _ in group]
+        idle_seconds = calls[-1].start - calls[0].end
+        if state == "running" and idle_seconds > MAX_IDLE_SECONDS:
+            yield f"{job} was running without progress for idle_seconds={idle_seconds:.0f}"
 
 
 def check_store_outages(timeline: Timeline) -> Iterator[str]:
