@@ -3,6 +3,8 @@ package io.spotline.scheduler;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.WorkerReport;
+import java.util.List;
+import java.util.Map;
 
 /** An input of the {@link Scheduler}. */
 public sealed interface SchedulerEvent {
@@ -25,6 +27,14 @@ public sealed interface SchedulerEvent {
      * later records, until it is in the decision log.
      */
     public record RecordCommitted(MetadataRecord record) implements SchedulerEvent {}
+
+    /**
+     * The job's proposed {@code commit_decided} record was dropped, because these parts are absent
+     * or damaged. The scheduler rebuilds them and proposes another.
+     */
+    public record CommitRejected(
+            long jobId, Map<String, List<Integer>> partitionIndexesByOutputName)
+            implements SchedulerEvent {}
 
     /** The result of the leader's own requests to the object store changed. */
     public record StoreReachabilityChanged(boolean reachable) implements SchedulerEvent {}

@@ -1,6 +1,7 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,9 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 
-/**
- * Appends to a temporary file, which it syncs and renames. Objects are copied inside the kernel.
- */
+/** Appends to a temporary file, which it syncs and renames. */
 final class DirectoryObjectWriter implements ObjectWriter {
     private static final int MAX_WRITE_BYTES = 256 << 10;
 
@@ -50,19 +49,17 @@ final class DirectoryObjectWriter implements ObjectWriter {
 
     @Override
     public void appendObject(String sourceUri, long length, int crc32c) throws IOException {
-        DirectoryObjectStore.runOperation(
-                sourceUri,
-                file -> {
-                    try (FileChannel source = FileChannel.open(file)) {
-                        if (source.size() != length) {
-                            throw new ObjectChangedException(sourceUri, null);
-                        }
-                        LocalFiles.copyChannel(source, channel);
-                    } catch (NoSuchFileException e) {
-                        throw new ObjectNotFoundException(sourceUri, e);
-                    }
-                    return file;
-                });
+        byte[] content =
+                DirectoryObjectStore.runOperation(
+                        sourceUri,
+                        file -> {
+                            try (InputStream input = Files.newInputStream(file)) {
+                                return input.readAllBytes();
+                            } catch (NoSuchFileException e) {
+                                throw new ObjectNotFoundException(sourceUri, e);
+                            }
+                        });
+        appendBytes(ObjectWriter.verifySource(sourceUri, content, length, crc32c));
     }
 
     @Override

@@ -14,7 +14,10 @@ public interface ObjectWriter extends Closeable {
     /** The writer keeps {@code bytes}, which the caller must not modify. */
     void appendBytes(byte[] bytes) throws IOException;
 
-    /** Appends an object that fits in memory. It may be replaced by equal bytes at any time. */
+    /**
+     * Verifies and appends an object that fits in memory. It may be replaced by equal bytes at any
+     * time.
+     */
     void appendObject(String sourceUri, long length, int crc32c) throws IOException;
 
     void completeObject() throws IOException;
@@ -26,7 +29,12 @@ public interface ObjectWriter extends Closeable {
     /** Downloads and verifies an object for {@link #appendBytes}. */
     static byte[] readSource(ObjectStore store, String sourceUri, long length, int crc32c)
             throws IOException {
-        byte[] content = store.readBytes(sourceUri);
+        return verifySource(sourceUri, store.readBytes(sourceUri), length, crc32c);
+    }
+
+    /** Returns {@code content}, or throws if it lacks {@code length} or {@code crc32c}. */
+    static byte[] verifySource(String sourceUri, byte[] content, long length, int crc32c)
+            throws StorageException {
         if (content.length != length || Crc32c.computeCrc(content) != crc32c) {
             throw new StorageException(
                     sourceUri,

@@ -78,13 +78,12 @@ final class S3ObjectWriter implements ObjectWriter {
             appendBytes(ObjectWriter.readSource(store, sourceUri, length, crc32c));
         } else {
             startPart(
-                    COPY_WEIGHT,
-                    (uploadId, partNumber) ->
-                            copyPart(
-                                    sourceUri,
-                                    UploadPartCopyRequest.builder(),
-                                    uploadId,
-                                    partNumber));
+                    UPLOAD_WEIGHT,
+                    (uploadId, partNumber) -> {
+                        var _ = ObjectWriter.readSource(store, sourceUri, length, crc32c);
+                        return copyPart(
+                                sourceUri, UploadPartCopyRequest.builder(), uploadId, partNumber);
+                    });
         }
     }
 

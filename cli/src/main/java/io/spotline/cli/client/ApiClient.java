@@ -142,6 +142,15 @@ public final class ApiClient implements AutoCloseable {
         return getMessage("/v1/retained", RetainedJobList.newBuilder()).build();
     }
 
+    /** Clears the retention time of a final report if the job's data has been released since. */
+    public JobReport omitReleasedData(JobReport report) throws IOException, InterruptedException {
+        return report.getRetainedUntilEpochSeconds() == 0
+                        || listRetainedJobs().getJobsList().stream()
+                                .anyMatch(job -> job.getJobId().equals(report.getJobId()))
+                ? report
+                : report.toBuilder().clearRetainedUntilEpochSeconds().build();
+    }
+
     public void deleteRetainedData(String jobId) throws IOException, InterruptedException {
         connection.sendRequest(
                 "DELETE", "/v1/retained/" + checkJobId(jobId), BodyPublishers.noBody());

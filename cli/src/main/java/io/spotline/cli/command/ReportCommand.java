@@ -59,7 +59,7 @@ final class ReportCommand extends JobCommand {
         htmlReport.writeReport(report);
         output.printResult(
                 report,
-                JobFormats.formatSummary(report)
+                JobFormats.formatSummary(client.omitReleasedData(report))
                         + "\n"
                         + JobFormats.formatStageCosts(report)
                         + BreakdownFormats.formatBreakdown(report)

@@ -23,7 +23,7 @@ final class StatusCommand extends JobCommand {
     ExitCode showJob(ApiClient client, String jobId) throws IOException, InterruptedException {
         if (waits) {
             JobReport report = waitOptions.awaitJob(client, jobId);
-            output.printResult(report, JobFormats.formatSummary(report));
+            output.printResult(report, JobFormats.formatSummary(client.omitReleasedData(report)));
             return WaitOptions.getExitCode(report);
         }
         JobReport report = client.getJob(jobId);

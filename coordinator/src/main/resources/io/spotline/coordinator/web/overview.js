@@ -28,7 +28,8 @@ function createAlerts(job) {
       `This job resumes job ${job.resumed_job_id}, and reuses ${formatCountedNoun(job.stages.filter((stage) => stage.reused).length, "stage")} ` +
         `with ${formatDuration(job.reused_compute_seconds)} of compute time.`,
     job.retained_until_epoch_seconds > 0 &&
-      `The job retains its data until ${formatTime(job.retained_until_epoch_seconds)}. To reuse it, submit with --resume ${job.job_id}.`,
+      `At its end, the job retained its data until ${formatTime(job.retained_until_epoch_seconds)} at the latest. ` +
+        `While "spotline retained list" shows it, --resume ${job.job_id} reuses it.`,
   ];
   return [
     job.failure && createFailureAlert(job.failure),

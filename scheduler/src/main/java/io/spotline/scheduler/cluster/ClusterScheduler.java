@@ -105,6 +105,12 @@ public final class ClusterScheduler implements Scheduler {
                 }
             }
             case SchedulerEvent.RecordCommitted(MetadataRecord record) -> applyRecord(record);
+            case SchedulerEvent.CommitRejected(long jobId, var partitionIndexesByOutputName) -> {
+                JobRun job = jobsById.get(jobId);
+                if (job != null) {
+                    components.partRebuilder.rebuildParts(job, partitionIndexesByOutputName);
+                }
+            }
             case SchedulerEvent.StoreReachabilityChanged(boolean reachable) -> {
                 components.outages.isStoreReachable = reachable;
                 components.health.recordLeaderStoreAccess(reachable);

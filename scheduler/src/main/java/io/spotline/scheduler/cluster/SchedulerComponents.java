@@ -34,6 +34,7 @@ import io.spotline.scheduler.progress.DiskReclaimer;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.InventoryQueue;
 import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.progress.StageReuser;
 import io.spotline.scheduler.report.Accountant;
@@ -92,6 +93,7 @@ final class SchedulerComponents {
     final Speculator speculator;
     final HangBreaker hangBreaker;
     final Divisions divisions;
+    final PartRebuilder partRebuilder;
     final GapDispatcher gapDispatcher;
     final AttemptSplitter splitter;
     final WorkerEvents workerEvents;
@@ -138,6 +140,7 @@ final class SchedulerComponents {
                         shards,
                         progress,
                         outbox);
+        partRebuilder = new PartRebuilder(lineage, catalog);
         divisions = new Divisions(lineage, attempts, catalog, outbox);
         reuser =
                 new StageReuser(

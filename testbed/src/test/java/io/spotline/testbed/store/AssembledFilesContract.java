@@ -88,6 +88,26 @@ interface AssembledFilesContract {
     }
 
     @Test
+    default void damagedSourceLeavesNoObject() throws IOException {
+        byte[] content = new byte[5 * MIB];
+        int crc32c = Crc32c.computeCrc(content);
+        content[MIB] = 1;
+        getStore().putBytes(getBaseUri() + "segment", content);
+
+        assertThatThrownBy(
+                        () -> {
+                            try (ObjectWriter writer =
+                                    getStore().openWriter(getBaseUri() + "file", content.length)) {
+                                writer.appendObject(
+                                        getBaseUri() + "segment", content.length, crc32c);
+                                writer.completeObject();
+                            }
+                        })
+                .hasMessageContaining("is corrupt");
+        assertThat(getStore().findObject(getBaseUri() + "file")).isEmpty();
+    }
+
+    @Test
     default void absentSourceLeavesNoObject() throws IOException {
         assertThatThrownBy(
                         () -> {
