@@ -399,6 +399,35 @@ class SideOutputTest {
     }
 
     @Test
+    void refusesToSkipARecordWhoseFunctionHasEmitted() {
+        Job flatMapJob =
+                pipeline -> {
+                    pipeline.allowBadRecords(10, "rejects");
+                    pipeline.range(1)
+                            .flatMap(Long.class, SideOutputTest::emitAndReject)
+                            .writeText("lines", String::valueOf);
+                };
+        Job mapPartitionsJob =
+                pipeline -> {
+                    pipeline.allowBadRecords(10, "rejects");
+                    pipeline.range(1)
+                            .mapPartitions(Long.class, _ -> SideOutputTest::emitAndReject)
+                            .writeText("lines", String::valueOf);
+                };
+
+        for (Job job : List.of(flatMapJob, mapPartitionsJob)) {
+            assertThatThrownBy(() -> runJob(job))
+                    .isInstanceOf(TaskFailedException.class)
+                    .hasMessageContainingAll("after its function has emitted", "it is bad");
+        }
+    }
+
+    private static void emitAndReject(Long number, Emitter<Long> output) {
+        output.emit(number);
+        throw new MalformedRecordException("it is bad");
+    }
+
+    @Test
     void toleratesNeitherOtherExceptionsNorBadFiles() throws Exception {
         String truncated = writeFile("rows.gz", "\u001f\u008b\u0008\u0000\u0000");
         for (Job source :

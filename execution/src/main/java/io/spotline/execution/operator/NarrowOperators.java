@@ -59,7 +59,7 @@ public final class NarrowOperators {
                         try {
                             function.apply(record, emitter);
                         } catch (Throwable cause) {
-                            context.rejectOrFail(record, cause);
+                            emitter.rejectOrFail(record, cause);
                         } finally {
                             emitter.endCall();
                         }
@@ -83,7 +83,7 @@ public final class NarrowOperators {
                     try {
                         processor.process(copier.apply(record), emitter);
                     } catch (Throwable cause) {
-                        context.rejectOrFail(record, cause);
+                        emitter.rejectOrFail(record, cause);
                     } finally {
                         emitter.endCall();
                     }

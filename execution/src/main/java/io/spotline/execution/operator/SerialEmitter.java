@@ -1,6 +1,7 @@
 package io.spotline.execution.operator;
 
 import io.spotline.api.Emitter;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.task.SideOutputCollector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -23,6 +24,7 @@ public final class SerialEmitter<T> implements Emitter<T> {
     private final Emitter<T> output;
     private final ReentrantLock sharedLock = new ReentrantLock();
     private Thread caller = Thread.currentThread();
+    private boolean hasEmittedInCall;
 
     /** Whether the bias is revoked, after which all threads take {@link #sharedLock}. */
     private volatile boolean isShared;
@@ -45,6 +47,7 @@ public final class SerialEmitter<T> implements Emitter<T> {
         if (caller != Thread.currentThread()) {
             caller = Thread.currentThread();
         }
+        hasEmittedInCall = false;
         IS_IN_CALL.setRelease(this, true);
     }
 
@@ -58,10 +61,30 @@ public final class SerialEmitter<T> implements Emitter<T> {
         }
     }
 
+    /**
+     * Like {@link OperatorContext#rejectOrFail}, for a call that has thrown {@code cause}. Emitted
+     * records cannot be withdrawn, so a call that has emitted cannot reject its {@code record}.
+     */
+    void rejectOrFail(Object record, Throwable cause) {
+        endCall();
+        if (hasEmittedInCall
+                && cause instanceof MalformedRecordException
+                && context.task().allowsBadRecords()) {
+            MalformedRecordException refusal =
+                    new MalformedRecordException(
+                            "cannot skip a bad record after its function has emitted; validate the whole record before the first emit: "
+                                    + cause.getMessage());
+            refusal.addSuppressed(cause);
+            throw context.recordFailure(record, refusal);
+        }
+        context.rejectOrFail(record, cause);
+    }
+
     @Override
     public void emit(T record) {
         boolean isBiased = acquireLock();
         try {
+            hasEmittedInCall = true;
             if (isBiased) {
                 output.emit(record);
             } else {
