@@ -390,6 +390,7 @@ public final class Worker implements AutoCloseable {
         @Override
         public void handleRegistrationSent() {
             speedMeter.resetReports();
+            dispatcher.repeatFailures();
             if (!store.isReachable()) {
                 session.reportEvent(WorkerEvent.newBuilder().setStoreReachable(false));
             }

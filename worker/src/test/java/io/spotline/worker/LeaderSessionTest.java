@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.NOTICE;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Releases;
@@ -14,6 +15,7 @@ import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.StageInventory;
 import io.spotline.protocol.message.StatePosition;
+import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.transport.ControlTimeouts;
 import io.spotline.worker.FakeLeader.Session;
@@ -170,6 +172,23 @@ class LeaderSessionTest extends TestCluster {
         Node reconnected = new Node(node.worker(), session, node.dataDirectory());
         sendTable(reconnected, List.of(partition, later), node.getPeer());
         assertThat(awaitSinkLines(reconnected)).hasSize(LINES.size() + 1);
+    }
+
+    @Test
+    void repeatsAnOutOfMemoryFailureAfterTheNextRegistration() throws Exception {
+        Node node = startNode();
+        TaskSpec task = leaseTask(node, createSourceTask(0, List.of("exhaust-heap")));
+        TaskFailed failure = node.session().awaitEvent(TASK_FAILED).getTaskFailed();
+        node.session().connection().close();
+
+        Session session = leader.acceptRegistration(1);
+
+        assertThat(session.registration().getTasksList())
+                .extracting(RunningTask::getAttemptId)
+                .containsExactly(task.getAttemptId());
+        assertThat(session.awaitEvent(TASK_FAILED).getTaskFailed()).isEqualTo(failure);
+        session.connection().close();
+        assertThat(leader.acceptRegistration(1).registration().getTasksList()).isEmpty();
     }
 
     @Test

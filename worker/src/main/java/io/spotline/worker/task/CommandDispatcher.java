@@ -93,6 +93,13 @@ public final class CommandDispatcher {
         registration.setJvmOwnerJobId(services.ownership().getOwnerJobId());
         Inventories.addPartitions(registration, partitions, completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
+        jobsById.values().forEach(job -> job.getOutOfMemoryReports().describeTasks(registration));
+    }
+
+    /** Reports the end of the failed attempts that {@link #describeState} has listed. */
+    public void repeatFailures() {
+        jobsById.values()
+                .forEach(job -> job.getOutOfMemoryReports().repeatFailures(job::reportEvent));
     }
 
     public void applyCommands(LeaderMessage message) {

@@ -589,6 +589,9 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                 fetchMicros,
                 computeMicros,
                 measureMicrosSinceLease());
+        if (event.getTaskFailed().getOutOfMemory()) {
+            job.getOutOfMemoryReports().addFailure(describeTask(), event.build());
+        }
         phase = Phase.FINISHED;
         releaseInputs();
         services.logs().closeLog(log, event.hasTaskFailed() && !cancellation.isCancelled());

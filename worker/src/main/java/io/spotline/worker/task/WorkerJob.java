@@ -44,6 +44,7 @@ final class WorkerJob {
     private static final String SCRATCH_PREFIX = "scratch-";
 
     private final TaskServices services;
+    private final OutOfMemoryReports outOfMemoryReports = new OutOfMemoryReports();
     private volatile JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
@@ -134,6 +135,10 @@ final class WorkerJob {
                             .setByteCount(byteCount);
             services.events().reportEvent(WorkerEvent.newBuilder().setSourceRead(read));
         }
+    }
+
+    OutOfMemoryReports getOutOfMemoryReports() {
+        return outOfMemoryReports;
     }
 
     /** Drops {@code event} if the job has ended. */
