@@ -49,7 +49,10 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
      * @param jvmWideCallListener see {@link JobLoader#loadSubmittedJob}
      */
     JobClassLoader(Path jarFile, Consumer<String> jvmWideCallListener) throws IOException {
-        super(new URL[] {jarFile.toUri().toURL()}, getPlatformClassLoader());
+        super(
+                JobFrames.createLoaderName(),
+                new URL[] {jarFile.toUri().toURL()},
+                getPlatformClassLoader());
         this.jvmWideCallListener = jvmWideCallListener;
         codeSource = new CodeSource(getURLs()[0], (CodeSigner[]) null);
         jar = new JobJar(jarFile);

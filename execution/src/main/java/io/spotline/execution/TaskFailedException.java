@@ -12,9 +12,14 @@ public final class TaskFailedException extends Exception {
     private final Failure failure;
 
     public TaskFailedException(FailureKind kind, Failure failure, @Nullable Throwable cause) {
-        super(failure.getMessage(), cause);
+        super(Secrets.redactText(failure.getMessage()), cause);
         this.kind = kind;
-        this.failure = failure;
+        this.failure =
+                failure.toBuilder()
+                        .setMessage(Secrets.redactText(failure.getMessage()))
+                        .setInput(Secrets.redactText(failure.getInput()))
+                        .setStackTrace(Secrets.redactText(failure.getStackTrace()))
+                        .build();
     }
 
     public FailureKind getKind() {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.JobStates;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.MisbehavingJob.Fault;
+import io.spotline.system.jobs.ShutdownHookJob;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A job leaves nothing behind in a worker. */
@@ -57,6 +59,38 @@ class JobLeakIT extends WorkerFaultFixture {
 
         awaitReplacement(workerIds);
         assertThat(readWorkerLog(FIRST_WORKER)).contains("4 class loaders");
+    }
+
+    @Test
+    void replacesJvmWhoseCommonPoolAnEndedJobBlocks() throws Exception {
+        startClusterWithOneWorker();
+        List<String> workerIds = listWorkerIds();
+        startJobWithHeldUpload();
+
+        runJob(Fault.BLOCKED_COMMON_POOL);
+
+        awaitReplacement(workerIds);
+        assertThat(readWorkerLog(FIRST_WORKER)).contains("jobs left 16 threads");
+    }
+
+    @Test
+    void letsARunningTaskFinishBesideIdleLeakedThreads() throws Exception {
+        startClusterWithOneWorker();
+        List<String> workerIds = listWorkerIds();
+        String jobId = cluster.submitJob(ShutdownHookJob.class, Map.of(), TestCluster.OUTPUT_URI);
+        waitUntil("the task runs", () -> Files.exists(getControlFile("started")));
+
+        runJob(Fault.IDLE_THREADS);
+        waitUntil(
+                "the leak is detected",
+                () -> readWorkerLog(FIRST_WORKER).contains("ignore interrupts"));
+        // This job's thread is interrupted by a later check, so the JVM has survived the leak's.
+        runJob(Fault.INTERRUPTIBLE_THREAD);
+        waitUntil("the thread is interrupted", () -> Files.exists(getControlFile("interrupted")));
+
+        assertThat(listWorkerIds()).isEqualTo(workerIds);
+        Files.createFile(getControlFile("released"));
+        awaitNumbers(jobId, 1);
     }
 
     @Test

@@ -9,11 +9,13 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 
 /** Writes the numbers 0 to 7. The task of {@link #BAD_NUMBER} first performs the {@code fault}. */
 public final class MisbehavingJob implements Job {
     public static final int BAD_NUMBER = 3;
+    private static final int IDLE_THREAD_COUNT = 1_000;
     private static final int THREAD_LOCAL_BYTES = 32 << 20;
     private static final ThreadLocal<Object> CACHE = new ThreadLocal<>();
 
@@ -28,6 +30,8 @@ public final class MisbehavingJob implements Job {
         THREAD_LOCAL,
         INTERRUPTIBLE_THREAD,
         ENDLESS_THREAD,
+        BLOCKED_COMMON_POOL,
+        IDLE_THREADS,
         SHUTDOWN_HOOK,
         CHILD_PROCESS,
         ENDLESS_LOOP
@@ -71,6 +75,16 @@ public final class MisbehavingJob implements Job {
             case INTERRUPTIBLE_THREAD ->
                     Thread.ofPlatform().start(() -> awaitInterrupt(control.resolve("interrupted")));
             case ENDLESS_THREAD -> Thread.ofPlatform().start(MisbehavingJob::loopForever);
+            case BLOCKED_COMMON_POOL -> {
+                for (int index = 0; index < ForkJoinPool.getCommonPoolParallelism(); index++) {
+                    ForkJoinPool.commonPool().execute(MisbehavingJob::blockForever);
+                }
+            }
+            case IDLE_THREADS -> {
+                for (int index = 0; index < IDLE_THREAD_COUNT; index++) {
+                    Thread.ofPlatform().start(MisbehavingJob::blockForever);
+                }
+            }
             case SHUTDOWN_HOOK -> Runtime.getRuntime().addShutdownHook(new Thread(() -> {}));
             case CHILD_PROCESS -> runShell("sleep 600 & echo $! >" + control.resolve("child"));
             case ENDLESS_LOOP -> {
@@ -98,6 +112,13 @@ public final class MisbehavingJob implements Job {
             LockSupport.park();
         }
         signalFile.toFile().mkdir();
+    }
+
+    private static void blockForever() {
+        while (true) {
+            Thread.interrupted();
+            LockSupport.park();
+        }
     }
 
     private static void loopForever() {

@@ -2,9 +2,12 @@ package io.spotline.worker.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.execution.Secrets;
 import io.spotline.protocol.message.LogChunk;
 import io.spotline.protocol.message.TaskSpec;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +45,7 @@ public final class AttemptLog {
     private final TaskSpec spec;
     private final Consumer<AttemptLog> lineListener;
     private final int halfBudgetBytes;
-    private final Map<String, LineStream> streamsBySource = new LinkedHashMap<>();
+    private final Map<String, OutputStream> streamsBySource = new LinkedHashMap<>();
     private final List<Line> unsentLines = new ArrayList<>();
     private final Deque<Line> tail = new ArrayDeque<>();
     private long headBytes;
@@ -67,7 +70,8 @@ public final class AttemptLog {
 
     /** Returns the stream of {@code source}. Closing it ends the current line, and nothing else. */
     public synchronized OutputStream getStream(String source) {
-        return streamsBySource.computeIfAbsent(source, LineStream::new);
+        return streamsBySource.computeIfAbsent(
+                source, _ -> Secrets.redactStream(new LineStream(source), this));
     }
 
     private void addLine(String source, byte[] text) {
@@ -96,7 +100,7 @@ public final class AttemptLog {
      */
     synchronized boolean closeLog(boolean isFailure) {
         if (!isClosed) {
-            streamsBySource.values().forEach(LineStream::close);
+            streamsBySource.values().forEach(AttemptLog::endLastLine);
             isClosed = true;
             hasFailed = isFailure;
             if (!isFailure) {
@@ -106,6 +110,14 @@ public final class AttemptLog {
             tail.clear();
         }
         return lineCount > 0;
+    }
+
+    private static void endLastLine(OutputStream stream) {
+        try {
+            stream.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the lines that are due, once each. */

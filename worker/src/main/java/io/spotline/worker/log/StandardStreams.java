@@ -2,6 +2,7 @@ package io.spotline.worker.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.execution.Secrets;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -20,8 +21,18 @@ public final class StandardStreams {
 
     /** Call once, before a job's logging library can keep the original streams. */
     public static void replaceStreams() {
-        System.setOut(new PrintStream(new CopyingStream("stdout", System.out), true, UTF_8));
-        System.setErr(new PrintStream(new CopyingStream("stderr", System.err), true, UTF_8));
+        System.setOut(createStream("stdout", System.out));
+        System.setErr(createStream("stderr", System.err));
+    }
+
+    /** All jobs share the returned stream, so its {@code close} only flushes. */
+    static PrintStream createStream(String source, PrintStream original) {
+        return new PrintStream(new CopyingStream(source, original), true, UTF_8) {
+            @Override
+            public void close() {
+                flush();
+            }
+        };
     }
 
     /**
@@ -38,11 +49,11 @@ public final class StandardStreams {
 
     private static final class CopyingStream extends OutputStream {
         private final String source;
-        private final PrintStream original;
+        private final OutputStream original;
 
         CopyingStream(String source, PrintStream original) {
             this.source = source;
-            this.original = original;
+            this.original = Secrets.redactStream(original, this);
         }
 
         @Override
@@ -61,7 +72,7 @@ public final class StandardStreams {
         }
 
         @Override
-        public void flush() {
+        public void flush() throws IOException {
             original.flush();
         }
     }

@@ -49,6 +49,11 @@ public final class CrashRecord {
         }
     }
 
+    /** Sets {@code ProcessRecord.discarded_slot_seconds} for the next write. */
+    public synchronized void setDiscardedSlotSeconds(long slotSeconds) {
+        record.setDiscardedSlotSeconds(slotSeconds);
+    }
+
     /** Sets the jobs whose code is in this JVM, and the job that owns the next JVM or 0. */
     public synchronized void setJobs(Collection<Long> loadedJobIds, long nextOwnerJobId) {
         record.clearLoadedJobIds()

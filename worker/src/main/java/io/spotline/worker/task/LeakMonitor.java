@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.JobFrames;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.process.JobIdentity;
 import io.spotline.worker.process.Supervisor;
@@ -10,7 +11,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +31,8 @@ public final class LeakMonitor {
     private static final int RESTART_SECONDS_PER_SLOT = 10;
     // A waiting thread or a class loader holds only memory. It is charged this fraction of a core.
     private static final double IDLE_LEAK_CORE_FRACTION = 0.05;
+    // Idle leaks together cost no more than a running task gains, so that they never outpace it.
+    private static final double MAX_IDLE_LEAK_CORE_COUNT = 1;
     // Only a full collection shows whether a class loader has leaked, and it pauses running tasks.
     private static final int IDLE_COLLECTION_LOADER_COUNT = 4;
     private static final int BUSY_COLLECTION_LOADER_COUNT = 16;
@@ -76,6 +82,7 @@ public final class LeakMonitor {
 
     void addClosedLoader(ClassLoader loader) {
         closedLoaders.add(new WeakReference<>(loader));
+        scheduleCheck();
     }
 
     /** Checks periodically until no leak is left. */
@@ -92,20 +99,30 @@ public final class LeakMonitor {
             loop.runBlocking(supervisor::listChildProcesses, this::killOwnerlessProcesses);
         }
         List<Thread> leakedThreads = interruptLeakedThreads();
+        long poolThreadCount = countLeakedPoolThreads();
         countLeakedLoaders();
         // An abandoned task of an ended job is also a leaked thread.
         long busyThreadCount =
-                Math.max(
-                        slots.countAbandonedTasks(),
-                        leakedThreads.stream()
-                                .filter(thread -> thread.getState() == Thread.State.RUNNABLE)
-                                .count());
-        long threadCount = Math.max(busyThreadCount, leakedThreads.size());
+                poolThreadCount
+                        + Math.max(
+                                slots.countAbandonedTasks(),
+                                leakedThreads.stream()
+                                        .filter(
+                                                thread ->
+                                                        thread.getState() == Thread.State.RUNNABLE)
+                                        .count());
+        long threadCount = Math.max(busyThreadCount, poolThreadCount + leakedThreads.size());
         boolean hasLeak = threadCount + leakedLoaderCount > 0;
         if (hasLeak) {
             long idleLeakCount = threadCount - busyThreadCount + leakedLoaderCount;
             restartIfWorthwhile(
-                    busyThreadCount + IDLE_LEAK_CORE_FRACTION * idleLeakCount,
+                    // No job can use a common pool whose threads have all leaked.
+                    poolThreadCount >= ForkJoinPool.getCommonPoolParallelism()
+                            ? Double.POSITIVE_INFINITY
+                            : busyThreadCount
+                                    + Math.min(
+                                            MAX_IDLE_LEAK_CORE_COUNT,
+                                            IDLE_LEAK_CORE_FRACTION * idleLeakCount),
                     "a planned restart, because jobs left %d threads and %d class loaders behind"
                             .formatted(threadCount, leakedLoaderCount));
         } else {
@@ -137,6 +154,25 @@ public final class LeakMonitor {
         return leakedThreads;
     }
 
+    /** These are not interrupted, because each can begin the work of another job at any time. */
+    private long countLeakedPoolThreads() {
+        List<ClassLoader> loaders =
+                closedLoaders.stream().map(WeakReference::get).filter(Objects::nonNull).toList();
+        return Thread.getAllStackTraces().entrySet().stream()
+                .filter(
+                        stack ->
+                                stack.getKey() instanceof ForkJoinWorkerThread thread
+                                        && thread.getPool().equals(ForkJoinPool.commonPool()))
+                .filter(
+                        stack ->
+                                loaders.stream()
+                                        .anyMatch(
+                                                loader ->
+                                                        JobFrames.containsCodeOf(
+                                                                stack.getValue(), loader)))
+                .count();
+    }
+
     /** Fewer loaders than the threshold are tolerated: the JDK's soft references can hold some. */
     private void countLeakedLoaders() {
         closedLoaders.removeIf(loader -> loader.refersTo(null));
@@ -157,11 +193,20 @@ public final class LeakMonitor {
 
     private void restartIfWorthwhile(double wastedCoreCount, String cause) {
         wastedCoreSeconds += wastedCoreCount * CHECK_INTERVAL_SECONDS;
-        long restartCoreSeconds =
+        // With the losses of earlier restarts, a recurring leak lets a long task finish eventually.
+        long discardedSlotSeconds =
                 slots.measureUnfinishedWork().toSeconds()
-                        + (long) RESTART_SECONDS_PER_SLOT * slots.getSlotCount();
+                        + supervisor
+                                .getPredecessor()
+                                .map(predecessor -> predecessor.record().getDiscardedSlotSeconds())
+                                .orElse(0L);
+        long restartCoreSeconds =
+                discardedSlotSeconds + (long) RESTART_SECONDS_PER_SLOT * slots.getSlotCount();
         if (isRestartAllowed
                 && (runningJobIds.isEmpty() || wastedCoreSeconds >= restartCoreSeconds)) {
+            supervisor
+                    .getCrashRecord()
+                    .setDiscardedSlotSeconds(runningJobIds.isEmpty() ? 0 : discardedSlotSeconds);
             supervisor.restartJvm(cause, /* areJobsSuspect= */ false);
         }
     }

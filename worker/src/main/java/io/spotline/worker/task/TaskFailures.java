@@ -1,5 +1,7 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.JobFrames;
+import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
@@ -34,7 +36,8 @@ final class TaskFailures {
                 .setStackTrace(truncateText(failure.getStackTrace()));
     }
 
-    private static String truncateText(String text) {
+    private static String truncateText(String originalText) {
+        String text = Secrets.redactText(originalText);
         return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
     }
 
@@ -65,14 +68,10 @@ final class TaskFailures {
     static Failure.Builder describeHang(
             Stage stage, String cause, Thread thread, List<String> commands) {
         StackTraceElement[] frames = thread.getStackTrace();
-        // Only a job's class loader has neither a name nor modules.
         String location =
                 commands.isEmpty()
                         ? Stream.of(frames)
-                                .filter(
-                                        frame ->
-                                                frame.getClassLoaderName() == null
-                                                        && frame.getModuleName() == null)
+                                .filter(JobFrames::isJobFrame)
                                 .findFirst()
                                 .map(frame -> " at " + frame)
                                 .orElse("")

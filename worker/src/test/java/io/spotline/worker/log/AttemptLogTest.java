@@ -1,12 +1,15 @@
 package io.spotline.worker.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.LogChunk;
 import io.spotline.protocol.message.LogLine;
 import io.spotline.protocol.message.TaskSpec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +20,38 @@ class AttemptLogTest {
         spec.getLayoutBuilder().setTaskCount(taskCount);
         spec.getRangeBuilder().setFirst(firstPosition);
         return new AttemptLog(spec.build(), _ -> {});
+    }
+
+    @Test
+    void redactsASecretThatSpansWritesAndALineWrap() {
+        String secret = System.getenv("AWS_SECRET_ACCESS_KEY");
+        String padding = "-".repeat(AttemptLog.MAX_LINE_BYTES - secret.length() / 2);
+        AttemptLog log = createLog(1, 0);
+        ByteArrayOutputStream workerOutput = new ByteArrayOutputStream();
+        PrintStream stream = StandardStreams.createStream("stdout", new PrintStream(workerOutput));
+
+        StandardStreams.runWithLog(
+                log, () -> (padding + secret + "\n").chars().forEach(stream::write));
+        log.closeLog(false);
+
+        assertThat(log.takeLines().getLinesList().stream().map(LogLine::getText).collect(joining()))
+                .isEqualTo(padding + "[redacted]");
+        assertThat(workerOutput.toString(UTF_8)).isEqualTo(padding + "[redacted]\n");
+    }
+
+    @Test
+    void logsAfterAJobHasClosedTheStandardStream() {
+        AttemptLog log = createLog(1, 0);
+        PrintStream stream =
+                StandardStreams.createStream(
+                        "stdout", new PrintStream(new ByteArrayOutputStream()));
+
+        stream.close();
+        StandardStreams.runWithLog(log, () -> stream.println("line"));
+
+        assertThat(log.takeLines().getLinesList())
+                .extracting(LogLine::getText)
+                .containsExactly("line");
     }
 
     @ParameterizedTest
