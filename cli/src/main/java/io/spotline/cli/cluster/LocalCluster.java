@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class LocalCluster implements AutoCloseable {
     private final SpotMarket market;
     private final @Nullable Reaper reaper;
     private @Nullable Path keptLogDirectory;
+    private final List<CloseListener> closeListeners = new ArrayList<>();
     private boolean closed;
 
     private LocalCluster(Path directory, ClusterDescriptor descriptor, @Nullable Reaper reaper)
@@ -360,6 +362,19 @@ public final class LocalCluster implements AutoCloseable {
         keptLogDirectory = destination == null ? null : Files.createDirectories(destination);
     }
 
+    /** Cleanup outside the local disk. It also runs after SIGTERM, but not after SIGKILL. */
+    public interface CloseListener {
+        /** Runs while the cluster's processes are alive. */
+        void prepareStop(LocalCluster cluster);
+
+        /** Runs after they have been killed. */
+        void handleStop();
+    }
+
+    public synchronized void addCloseListener(CloseListener listener) {
+        closeListeners.add(listener);
+    }
+
     /** Deletes {@code otherDirectory} together with this temporary cluster. */
     public void deleteOnClose(Path otherDirectory) throws IOException {
         if (reaper == null) {
@@ -376,6 +391,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         closed = true;
         try (reaper) {
+            closeListeners.forEach(listener -> listener.prepareStop(this));
             if (keptLogDirectory != null) {
                 for (Path log : LocalFiles.listChildren(processes.getLogDirectory())) {
                     Files.copy(
@@ -387,5 +403,6 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        closeListeners.forEach(CloseListener::handleStop);
     }
 }

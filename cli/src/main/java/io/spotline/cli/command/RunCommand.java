@@ -156,7 +156,9 @@ final class RunCommand implements Callable<Integer> {
 
     private static void deleteAttemptsOnClose(LocalCluster cluster, JobReport report)
             throws IOException {
-        if (!StorageUris.isS3Uri(report.getOutputUri())) {
+        if (StorageUris.isS3Uri(report.getOutputUri())) {
+            cluster.addCloseListener(new UncommittedParts(report));
+        } else {
             long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
             cluster.deleteOnClose(
                     StorageUris.getPath(OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));

@@ -1,0 +1,67 @@
+package io.spotline.cli.command;
+
+import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputLayout;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Set;
+
+/**
+ * Deletes the S3 parts of a job that ends with its temporary cluster. These objects are also the
+ * data of a committed output, so they are deleted only if the job can no longer commit.
+ */
+final class UncommittedParts implements LocalCluster.CloseListener {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+    private final String jobId;
+    private final String outputUri;
+    private final String attemptsUri;
+    private boolean isAborted;
+
+    UncommittedParts(JobReport report) {
+        jobId = report.getJobId();
+        outputUri = report.getOutputUri();
+        attemptsUri = OutputLayout.getAttemptsUri(outputUri, HexFormat.fromHexDigitsToLong(jobId));
+    }
+
+    @Override
+    public void prepareStop(LocalCluster cluster) {
+        try (ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
+            String state = client.getJob(jobId).getState();
+            if (!JobStates.isTerminal(state)) {
+                state = client.cancelJob(jobId).getState();
+            }
+            isAborted = Set.of(JobStates.FAILED, JobStates.CANCELLED).contains(state);
+        } catch (IOException e) {
+            printWarning(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public void handleStop() {
+        if (!isAborted) {
+            return;
+        }
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            // A publication can fail after the store has accepted its manifest.
+            if (store.findObject(OutputLayout.getManifestUri(outputUri)).isEmpty()) {
+                store.deletePrefix(attemptsUri + "/");
+                store.abortUploads(attemptsUri + "/");
+            }
+        } catch (IOException e) {
+            printWarning(e);
+        }
+    }
+
+    private void printWarning(IOException cause) {
+        System.err.printf("objects may remain under %s/: %s%n", attemptsUri, cause.getMessage());
+    }
+}
