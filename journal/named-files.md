@@ -18,7 +18,7 @@ These options were compared by reasoning; only the last was built.
 | **Segments in the store, named by their hash; one task per key has the store concatenate them** | One pass. Every step is an ordinary stage, so retries, rebuilds and digests apply unchanged. |
 
 - **Small segments stay in the shuffle.** S3 cannot copy a part of under 5 MiB, so storing them would cost a PUT and a GET each. Tasks have
-  √(bytes × 32 KiB) of input, so a BAM output of up to about 3 GB has only such segments. The limit falls with the task count, to bound one file's share at 1 GiB.
+  √(bytes × 32 KiB) of input, so a BAM output of up to about 3 GB has only such segments. The limit falls with the task count, to bound one file's share at 64 MiB.
 - **The sink's part is a list of files.** The scheduler, the commit record and the decision log therefore did not change. The commit id covers the
   lists and not their content, because a directory's lists are deleted before a new leader may ask whether the output is published.
 - **CRC-32C replaces XXH3 for these files**, since it can be combined from the segments' values. That needed version 2 of the manifest.

@@ -40,7 +40,11 @@ public final class BinarySignatures {
                     new Signature("BCF", "BCF[\\x02\\x04]", "convert it with bcftools view"),
                     new Signature("a BAM or tabix index", "(BAI|TBI|CSI)\\x01", "narrow the glob"),
                     new Signature("Parquet", "PAR1\\x15", CONVERT),
-                    new Signature("Avro", "Obj\\x01", CONVERT));
+                    new Signature("Avro", "Obj\\x01", CONVERT),
+                    new Signature(
+                            "UTF-16, zero-filled or binary (it has NUL bytes)",
+                            ".*?\\x00",
+                            "convert it to UTF-8, or copy it again"));
 
     private BinarySignatures() {}
 

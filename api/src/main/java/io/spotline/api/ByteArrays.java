@@ -14,7 +14,7 @@ public final class ByteArrays {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
-    static final String INVALID_UTF8_MESSAGE = "invalid UTF-8; convert the file to UTF-8";
+    public static final String INVALID_UTF8_MESSAGE = "invalid UTF-8; convert the file to UTF-8";
 
     private ByteArrays() {}
 
@@ -98,7 +98,7 @@ public final class ByteArrays {
     }
 
     /** Returns whether the range, which decoded to {@code text}, is valid UTF-8. */
-    static boolean isExactDecoding(String text, byte[] bytes, int start, int end) {
+    public static boolean isExactDecoding(String text, byte[] bytes, int start, int end) {
         // An invalid sequence becomes U+FFFD, which then encodes to other bytes.
         return text.indexOf('\uFFFD') < 0
                 || Arrays.equals(text.getBytes(UTF_8), Arrays.copyOfRange(bytes, start, end));

@@ -55,6 +55,9 @@ public abstract class Fields {
         if ("dDfF".indexOf(text.charAt(text.length() - 1)) >= 0) {
             throw createException(index, "a number without a suffix");
         }
+        if (Double.isInfinite(value) && !text.endsWith("Infinity")) {
+            throw createException(index, "a number in the range of double");
+        }
         return value;
     }
 

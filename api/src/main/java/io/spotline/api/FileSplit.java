@@ -1,6 +1,7 @@
 package io.spotline.api;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -41,6 +42,22 @@ public interface FileSplit {
      */
     default Optional<FileSplit> findFirstFile() {
         return Optional.empty();
+    }
+
+    /**
+     * For the source's first non-empty file, returns the other non-empty files, whole, so that one
+     * task can compare their headers with each other. Otherwise returns none.
+     */
+    default List<FileSplit> listLaterFiles() {
+        return List.of();
+    }
+
+    /**
+     * Returns whether release 0.3.0 or an earlier one started the job. Such a job must get the
+     * records that its saved stages got, even where later releases have corrected them.
+     */
+    default boolean usesLegacyRules() {
+        return false;
     }
 
     /** Opens the decompressed content from the start of the split to the end of the file. */

@@ -71,6 +71,14 @@ public final class LineReader implements Closeable {
         }
     }
 
+    /**
+     * Like {@link #open}, for a whole stream whose first line is like any other: no signature is
+     * recognized, and a leading U+FEFF is kept.
+     */
+    public static LineReader openVerbatim(FileSplit split) throws IOException {
+        return new LineReader(split.getWholeFile());
+    }
+
     /** Advances to the next line if it belongs to the split, and returns whether it did. */
     public boolean readLine() throws IOException {
         // Buffering the line's first byte guarantees that splitLength is known if it matters.
@@ -291,8 +299,13 @@ public final class LineReader implements Closeable {
 
     /** Such a file would otherwise pass for one line, such as a title or a comment. */
     private void rejectCarriageReturnLines() throws IOException {
-        if (bufferLine(0) == limit
-                && ByteArrays.findByte(buffer, position, limit, (byte) '\r') < limit - 1) {
+        int end = bufferLine(0);
+        if (ByteArrays.findByte(buffer, position, end, (byte) '\r') >= end - 1) {
+            return;
+        }
+        // An editor may have appended a line feed.
+        int nextByte = peekFirstByte(1);
+        if (nextByte < 0 || nextByte == LINE_FEED || nextByte == '\r') {
             throw new MalformedRecordException(
                     "line 1: lines end with CR; convert them to LF or CRLF");
         }

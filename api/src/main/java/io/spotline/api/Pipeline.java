@@ -52,13 +52,8 @@ public interface Pipeline {
     /** Reads one record per line of UTF-8 text, without the line terminator. */
     Dataset<String> readText(String glob);
 
-    /**
-     * Reads tab-separated lines without a header; columns map to components by position. Quotes are
-     * ordinary text, as {@link Dataset#writeTsv(String)} writes them.
-     */
-    default <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
-        return readTsv(glob, type, TsvOptions.DEFAULT.withLiteralQuotes());
-    }
+    /** Reads tab-separated lines without a header; columns map to components by position. */
+    <T extends Record> Dataset<T> readTsv(String glob, Class<T> type);
 
     <T extends Record> Dataset<T> readTsv(String glob, Class<T> type, TsvOptions options);
 
@@ -119,7 +114,7 @@ public interface Pipeline {
     /** Returns the lines that {@link #readText} would read. */
     List<String> loadText(String glob);
 
-    /** Returns the records that {@link #readTsv} would read with {@link TsvOptions#DEFAULT}. */
+    /** Returns the records that {@link #readTsv} would read. */
     <T extends Record> List<T> loadTsv(String glob, Class<T> type);
 
     <T extends Record> List<T> loadTsv(String glob, Class<T> type, TsvOptions options);

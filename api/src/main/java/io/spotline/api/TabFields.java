@@ -76,6 +76,27 @@ public final class TabFields extends ByteFields {
         return getFieldCount();
     }
 
+    /**
+     * Removes the quotes that keep an otherwise empty row from being skipped: those of a first
+     * field such as {@code ""} or {@code " "}, if only tabs follow it.
+     */
+    public void unquoteEmptyRow() {
+        byte[] buffer = lines.getBuffer();
+        int start = lines.getStart();
+        int end = getEnd(0);
+        if (lines.getEnd() - end == getFieldCount() - 1
+                && end - start >= 2
+                && buffer[start] == '"'
+                && buffer[end - 1] == '"'
+                && ByteArrays.findByteOutside(buffer, start + 1, end, ' ', ' ') == end - 1) {
+            clearFields(buffer);
+            addField(start + 1, end - 1);
+            for (int index = end + 1; index <= lines.getEnd(); index++) {
+                addField(index, index);
+            }
+        }
+    }
+
     /** Returns whether the field is absent or stands for null; see {@link TsvOptions}. */
     @Override
     public boolean isNull(int index) {

@@ -7,7 +7,9 @@ import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.genomics.BamFormat;
@@ -220,15 +222,24 @@ class InputFilesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", " ", "."})
-    void writesOneColumnTsvValueUnchanged(String name) throws Exception {
+    void writesOneColumnTsvValueUnchangedUnlessRowWouldBeSkipped(String name) throws Exception {
+        assertThat(writeName(name, TsvOptions.DEFAULT.withLiteralQuotes())).isEqualTo(name + "\n");
+        assertThat(writeName(name, TsvOptions.DEFAULT))
+                .isEqualTo(name.isBlank() ? "\"" + name + "\"\n" : name + "\n");
+    }
+
+    private String writeName(String name, TsvOptions options) throws Exception {
+        Path output = Files.createTempDirectory(directory, "run").resolve("output");
         Job job =
                 pipeline ->
-                        pipeline.range(1).map(Name.class, _ -> new Name(name)).writeTsv("names");
+                        pipeline.range(1)
+                                .map(Name.class, _ -> new Name(name))
+                                .writeTsv("names", OutputOptions.DEFAULT, options);
 
-        LocalRunner.runJob(job, Map.of(), directory.resolve("output"));
+        LocalRunner.runJob(job, Map.of(), output);
 
-        try (Stream<Path> parts = Files.list(directory.resolve("output/names"))) {
-            assertThat(Files.readString(parts.findFirst().orElseThrow())).isEqualTo(name + "\n");
+        try (Stream<Path> parts = Files.list(output.resolve("names"))) {
+            return Files.readString(parts.findFirst().orElseThrow());
         }
     }
 

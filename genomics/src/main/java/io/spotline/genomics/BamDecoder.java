@@ -1,7 +1,6 @@
 package io.spotline.genomics;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
 import java.nio.ByteBuffer;
@@ -20,11 +19,13 @@ final class BamDecoder {
     private static final byte[] BASES = "=ACMGRSVTWYHKDBN".getBytes(US_ASCII);
 
     private final List<String> contigs;
+    private final boolean usesLegacyRules;
     private final StringBuilder text = new StringBuilder();
     private String cigar = "";
 
-    BamDecoder(List<String> contigs) {
+    BamDecoder(List<String> contigs, boolean usesLegacyRules) {
         this.contigs = contigs;
+        this.usesLegacyRules = usesLegacyRules;
     }
 
     /**
@@ -101,7 +102,7 @@ final class BamDecoder {
         return baseCount == 0 ? new byte[] {'*'} : bases;
     }
 
-    private static byte[] decodeQualities(ByteBuffer bytes, int baseCount) {
+    private byte[] decodeQualities(ByteBuffer bytes, int baseCount) {
         byte[] qualities = new byte[baseCount];
         bytes.get(qualities);
         if (baseCount == 0 || qualities[0] == (byte) 0xFF) {
@@ -114,16 +115,18 @@ final class BamDecoder {
         for (int index = 0; index < baseCount; index++) {
             qualities[index] = (byte) (qualities[index] + QUALITY_OFFSET);
         }
-        return qualities;
+        return baseCount == 1 && qualities[0] == '*' && !usesLegacyRules
+                ? new byte[] {'*', '*'}
+                : qualities;
     }
 
     /** Also replaces a placeholder {@link #cigar}: over 65,535 operations are stored in tag CG. */
     private String decodeTags(ByteBuffer bytes, int baseCount) {
         text.setLength(0);
         while (bytes.hasRemaining()) {
-            char first = (char) bytes.get();
-            char second = (char) bytes.get();
-            char type = (char) bytes.get();
+            char first = decodeCharacter(bytes);
+            char second = decodeCharacter(bytes);
+            char type = decodeCharacter(bytes);
             if (first == 'C' && second == 'G' && type == 'B' && cigar.startsWith(baseCount + "S")) {
                 bytes.get();
                 cigar = decodeCigar(bytes, bytes.getInt());
@@ -140,7 +143,7 @@ final class BamDecoder {
 
     private void appendTagValue(ByteBuffer bytes, char type) {
         switch (type) {
-            case 'A' -> text.append("A:").append((char) bytes.get());
+            case 'A' -> text.append("A:").append(decodeCharacter(bytes));
             case 'Z', 'H' -> {
                 int start = bytes.arrayOffset() + bytes.position();
                 int end =
@@ -149,7 +152,7 @@ final class BamDecoder {
                 text.append(type).append(':').append(decodeString(bytes, end - start));
             }
             case 'B' -> {
-                char elementType = (char) bytes.get();
+                char elementType = decodeCharacter(bytes);
                 text.append("B:").append(elementType);
                 for (long count = Integer.toUnsignedLong(bytes.getInt()); count > 0; count--) {
                     text.append(',');
@@ -182,6 +185,16 @@ final class BamDecoder {
     private static String decodeString(ByteBuffer bytes, int length) {
         int start = bytes.position();
         bytes.position(start + length + 1);
-        return new String(bytes.array(), bytes.arrayOffset() + start, length, UTF_8);
+        int offset = bytes.arrayOffset() + start;
+        return Sequences.decodeText(bytes.array(), offset, offset + length, "a read name or tag");
+    }
+
+    private static char decodeCharacter(ByteBuffer bytes) {
+        byte value = bytes.get();
+        if (value < 0) {
+            throw new IllegalArgumentException(
+                    "a tag has the byte 0x%02X, which is not ASCII".formatted(value));
+        }
+        return (char) value;
     }
 }

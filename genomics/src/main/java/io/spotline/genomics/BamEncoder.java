@@ -23,15 +23,18 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     // One bit for each of the operations above.
     private static final int READ_OPERATIONS = 0b1_1001_0011;
     private static final int REFERENCE_OPERATIONS = 0b1_1000_1101;
-    private static final byte[] CODES_BY_BASE = createBaseCodes();
+    private static final byte[] CODES_BY_BASE = createBaseCodes('T');
+    private static final byte[] LEGACY_CODES_BY_BASE = createBaseCodes('N');
 
     private final SamHeader header;
+    private final byte[] codesByBase;
     private final BinaryBuffer buffer = new BinaryBuffer();
     private final BamTagEncoder tags;
     private int[] operations = new int[16];
     private int operationCount;
 
-    BamEncoder(SamHeader header) {
+    BamEncoder(SamHeader header, boolean usesLegacyRules) {
+        codesByBase = usesLegacyRules ? LEGACY_CODES_BY_BASE : CODES_BY_BASE;
         this.header = header;
         tags = new BamTagEncoder(buffer, header.getReadGroupIds());
     }
@@ -104,7 +107,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             throw new MalformedRecordException(
                     "readName must have 1 to " + MAX_NAME_LENGTH + " printable ASCII characters");
         }
-        int baseCount = isAbsent(record.bases()) ? 0 : record.bases().length;
+        int baseCount = record.countBases();
         parseCigar(record.cigar());
         boolean isMapped = (record.flags() & UNMAPPED_FLAG) == 0;
         if (isMapped
@@ -150,7 +153,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             appendOperations();
         }
         appendBases(record.bases(), baseCount);
-        appendQualities(record.qualities(), baseCount);
+        appendQualities(record, baseCount);
         tags.appendTags(record.tags());
         if (hasLongCigar) {
             buffer.putBytes("CGBI".getBytes(UTF_8));
@@ -221,23 +224,23 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         for (int index = 0; index < baseCount / 2; index++) {
             packed[offset + index] =
                     (byte)
-                            ((CODES_BY_BASE[bases[2 * index] & 0xFF] << 4)
-                                    | CODES_BY_BASE[bases[2 * index + 1] & 0xFF]);
+                            ((codesByBase[bases[2 * index] & 0xFF] << 4)
+                                    | codesByBase[bases[2 * index + 1] & 0xFF]);
         }
         if (baseCount % 2 == 1) {
-            packed[offset + baseCount / 2] =
-                    (byte) (CODES_BY_BASE[bases[baseCount - 1] & 0xFF] << 4);
+            packed[offset + baseCount / 2] = (byte) (codesByBase[bases[baseCount - 1] & 0xFF] << 4);
         }
         target.position(offset + (baseCount + 1) / 2);
     }
 
-    private void appendQualities(byte[] qualities, int baseCount) {
+    private void appendQualities(SamRecord record, int baseCount) {
+        byte[] qualities = record.qualities();
         ByteBuffer target = buffer.reserveBytes(baseCount);
         byte[] scores = target.array();
         int offset = target.position();
-        if (isAbsent(qualities)) {
+        if (qualities.length == 0 || (qualities.length == 1 && qualities[0] == '*')) {
             Arrays.fill(scores, offset, offset + baseCount, (byte) 0xFF);
-        } else if (qualities.length != baseCount
+        } else if ((qualities.length != baseCount && !record.hasEscapedQuality())
                 || ByteArrays.findByteOutside(qualities, 0, baseCount, '!', '~') < baseCount) {
             throw new MalformedRecordException(
                     "qualities must be * or " + baseCount + " characters from '!' to '~'");
@@ -249,10 +252,6 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         target.position(offset + baseCount);
     }
 
-    private static boolean isAbsent(byte[] column) {
-        return column.length == 0 || (column.length == 1 && column[0] == '*');
-    }
-
     private static int checkRange(String name, int value, int maxValue) {
         if (value < 0 || value > maxValue) {
             throw new MalformedRecordException(
@@ -261,8 +260,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         return value;
     }
 
-    /** As the specification requires, case is dropped, and any other character becomes N. */
-    private static byte[] createBaseCodes() {
+    /** As in htslib, case is dropped, and an unknown character other than U becomes N. */
+    private static byte[] createBaseCodes(char uracilBase) {
         String bases = "=ACMGRSVTWYHKDBN";
         byte[] codes = new byte[256];
         Arrays.fill(codes, (byte) bases.indexOf('N'));
@@ -270,6 +269,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             codes[bases.charAt(code)] = code;
             codes[Character.toLowerCase(bases.charAt(code))] = code;
         }
+        codes['U'] = codes[uracilBase];
+        codes['u'] = codes[uracilBase];
         return codes;
     }
 }

@@ -1,7 +1,6 @@
 package io.spotline.genomics;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.spotline.api.ByteArrays;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.HeaderFormat;
@@ -45,7 +44,11 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<SamItem> includeHeader() {
-        return new ItemFormat<>(this, SamItem.class, SamItem::new);
+        return new ItemFormat<>(
+                this,
+                (split, _, output) -> readRecords(split, output),
+                SamItem.class,
+                SamItem::new);
     }
 
     /** The contigs are those of the binary list, to which the records refer. */
@@ -54,9 +57,10 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         BamScanner.Header header = scanHeader(file, text);
         // Some writers pad the text with NUL bytes.
+        byte[] bytes = text.toByteArray();
+        int textEnd = ByteArrays.findByte(bytes, 0, bytes.length, (byte) 0);
         List<SamHeaderLine> lines =
-                text.toString(UTF_8)
-                        .split("\0", 2)[0]
+                Sequences.decodeText(bytes, 0, textEnd, "the header")
                         .lines()
                         .filter(line -> !line.isBlank())
                         .map(line -> new SamHeaderLine(line.stripTrailing()))
@@ -99,6 +103,10 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
     @Override
     public void readRecords(FileSplit split, Emitter<SamRecord> output) throws IOException {
         BamScanner.Header header = HEADER_READER.readHeader(split.getWholeFile());
+        if (comparesHeaders) {
+            ReferenceSequences.compareLaterFiles(
+                    split, file -> HEADER_READER.readHeader(file).references(), "BamFormat");
+        }
         Optional<FileSplit> firstFile = split.findFirstFile();
         if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
             header.references()
@@ -108,7 +116,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
                             "BamFormat");
         }
         try (SplitInputStream content = split.openContent()) {
-            BamScanner scanner = new BamScanner(content, header.contigs());
+            BamScanner scanner = new BamScanner(content, header.contigs(), split.usesLegacyRules());
             if (split.isFirst()) {
                 scanner.readHeader(OutputStream.nullOutputStream());
             } else if (!scanner.skipToRecord()) {
@@ -124,7 +132,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
     private static BamScanner.Header scanHeader(FileSplit file, OutputStream text)
             throws IOException {
         try (SplitInputStream content = file.openContent()) {
-            return new BamScanner(content, List.of()).readHeader(text);
+            return new BamScanner(content, List.of(), file.usesLegacyRules()).readHeader(text);
         }
     }
 }

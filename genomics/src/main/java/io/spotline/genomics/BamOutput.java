@@ -3,6 +3,7 @@ package io.spotline.genomics;
 import io.spotline.api.FileEncoder;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * BAM files, sorted by coordinate as {@code samtools sort} does it, each with its {@code .bai}
@@ -11,9 +12,11 @@ import java.util.function.Function;
  */
 public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
 
+    private final boolean usesLegacyRules;
+
     /** Takes each file's header from {@link io.spotline.api.FileSink#withHeaders} alone. */
     public BamOutput() {
-        super(null);
+        this(null, false);
     }
 
     public BamOutput(SamHeader header) {
@@ -24,7 +27,17 @@ public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
      * {@code getHeader} receives a file's key. The key's other headers are merged into the result.
      */
     public BamOutput(Function<String, SamHeader> getHeader) {
+        this(getHeader, false);
+    }
+
+    private BamOutput(@Nullable Function<String, SamHeader> getHeader, boolean usesLegacyRules) {
         super(getHeader);
+        this.usesLegacyRules = usesLegacyRules;
+    }
+
+    @Override
+    public BamOutput withLegacyRules() {
+        return new BamOutput(getHeader, true);
     }
 
     @Override
@@ -44,6 +57,6 @@ public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
 
     @Override
     FileEncoder<SamRecord> createHeaderEncoder(SamHeader header) {
-        return new BamEncoder(header);
+        return new BamEncoder(header, usesLegacyRules);
     }
 }

@@ -1,7 +1,5 @@
 package io.spotline.genomics;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.spotline.api.ByteArrays;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
@@ -40,10 +38,10 @@ final class BamScanner {
     private long offset;
     private long itemOffset;
 
-    BamScanner(SplitInputStream content, List<String> contigs) {
+    BamScanner(SplitInputStream content, List<String> contigs, boolean usesLegacyRules) {
         this.content = content;
         this.contigCount = contigs.size();
-        this.decoder = new BamDecoder(contigs);
+        this.decoder = new BamDecoder(contigs, usesLegacyRules);
     }
 
     /** Passes the header's text to {@code text}. */
@@ -58,7 +56,11 @@ final class BamScanner {
         List<String> contigs = new ArrayList<>();
         ReferenceSequences references = new ReferenceSequences();
         for (int count = readLength(); count > 0; count--) {
-            String terminatedName = UTF_8.decode(readBytes(readLength())).toString();
+            ByteBuffer nameBuffer = readBytes(readLength());
+            byte[] nameBytes = new byte[nameBuffer.remaining()];
+            nameBuffer.get(nameBytes);
+            String terminatedName =
+                    Sequences.decodeText(nameBytes, 0, nameBytes.length, "a contig name");
             contigs.add(terminatedName.replace("\0", ""));
             references.addContig(contigs.getLast(), readLength());
         }

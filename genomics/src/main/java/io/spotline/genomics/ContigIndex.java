@@ -134,6 +134,10 @@ final class ContigIndex {
     void writeIndex(BinaryBuffer output, int depth) {
         boolean isCsi = depth == WIDE_DEPTH;
         output.putInt(chunksByBin.isEmpty() ? 0 : chunksByBin.size() + 1);
+        if (isCsi) {
+            // htsjdk seeks to the offset of the last bin to find unplaced reads.
+            writePseudoBin(output, depth);
+        }
         chunksByBin.forEach(
                 (bin, chunks) -> {
                     int level = 0;
@@ -147,20 +151,24 @@ final class ContigIndex {
                     }
                     chunks.writeChunks(output);
                 });
-        if (!chunksByBin.isEmpty()) {
-            // The pseudo-bin, whose two "chunks" are the totals.
-            output.putInt(getFirstBin(depth + 1) + 1);
-            if (isCsi) {
-                output.putLong(0);
-            }
-            output.putInt(2);
-            writeTotals(output);
-        }
         if (!isCsi) {
+            writePseudoBin(output, depth);
             output.putInt(firstWindow + windowCount);
             for (int window = 0; window < firstWindow + windowCount; window++) {
                 output.putLong(getWindowOffset(window));
             }
+        }
+    }
+
+    /** Writes the bin whose two "chunks" are the totals. */
+    private void writePseudoBin(BinaryBuffer output, int depth) {
+        if (!chunksByBin.isEmpty()) {
+            output.putInt(getFirstBin(depth + 1) + 1);
+            if (depth == WIDE_DEPTH) {
+                output.putLong(0);
+            }
+            output.putInt(2);
+            writeTotals(output);
         }
     }
 

@@ -4,13 +4,17 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
+import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 
 /**
- * FASTQ. A split can be found reliably only among four-line records, so a file that is large enough
- * to be split is rejected if it has wrapped lines; read it with {@link #createUnsplitFormat}.
+ * FASTQ. A split can be found reliably only among four-line records, so one task reads a file that
+ * has wrapped lines in its first 64 KiB. A later first wrapped record is rejected in a file that is
+ * split; read that with {@link #createUnsplitFormat}.
  */
 public final class FastqFormat implements InputFormat<FastqRecord> {
+    private static final int PROBE_BYTES = 64 << 10;
+
     private final boolean isSplittable;
 
     public FastqFormat() {
@@ -40,11 +44,38 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<FastqRecord> output) throws IOException {
-        try (LineReader lines = LineReader.open(split)) {
-            if (!split.isFirst() && !skipToTitle(lines)) {
+        if (split.isWholeFile() || !startsWithWrappedRecords(split.getWholeFile())) {
+            readRange(split, split, output);
+        } else if (split.isFirst()) {
+            readRange(split, split.getWholeFile(), output);
+        }
+    }
+
+    private static boolean startsWithWrappedRecords(FileSplit file) throws IOException {
+        try (LineReader lines = LineReader.open(file)) {
+            FastqParser parser = new FastqParser(lines, file);
+            long byteCount = 0;
+            while (byteCount < PROBE_BYTES
+                    && !parser.hasWrappedRecord()
+                    && lines.readNonBlankLine()) {
+                byteCount += lines.getLength();
+                byteCount += 2L * parser.parseRecord().bases().length;
+            }
+            return parser.hasWrappedRecord();
+        } catch (MalformedRecordException _) {
+            // The split that owns the record reports or rejects it.
+            return false;
+        }
+    }
+
+    /** Reads {@code range}, and reports its bad records to {@code split}. */
+    private static void readRange(FileSplit split, FileSplit range, Emitter<FastqRecord> output)
+            throws IOException {
+        try (LineReader lines = LineReader.open(range)) {
+            if (!range.isFirst() && !skipToTitle(lines)) {
                 return;
             }
-            FastqParser parser = new FastqParser(lines, split);
+            FastqParser parser = new FastqParser(lines, range);
             if (split.allowsBadRecords()) {
                 readWithRejects(split, lines, parser, output);
             } else {

@@ -23,6 +23,7 @@ final class FastqParser {
     private final boolean isFirstSplit;
     private final boolean allowsWrappedLines;
     private long recordNumber;
+    private boolean hasWrappedRecord;
     // The title of the current record, or of the previous one until a title has been read.
     private byte[] lastTitle = new byte[0];
     // The lines so far of a record that can be rejected; otherwise null.
@@ -32,6 +33,11 @@ final class FastqParser {
         this.lines = lines;
         this.isFirstSplit = split.isFirst();
         this.allowsWrappedLines = split.isWholeFile();
+    }
+
+    /** Returns whether a record so far has had more than four lines. */
+    boolean hasWrappedRecord() {
+        return hasWrappedRecord;
     }
 
     /** Like {@link #parseRecord}, for a record with four lines. Returns null if it is rejected. */
@@ -97,9 +103,10 @@ final class FastqParser {
             qualities = readWrappedQualities(qualities, bases.length);
             isWrapped = true;
         }
+        hasWrappedRecord |= isWrapped;
         if (isWrapped && !allowsWrappedLines) {
             throw createException(
-                    "a file with wrapped lines cannot be split; read it with FastqFormat.createUnsplitFormat()");
+                    "a file with wrapped lines after four-line records cannot be split; read it with FastqFormat.createUnsplitFormat()");
         }
         return new FastqRecord(title, bases, qualities);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A sorted BGZF format for records of type {@code T}, with headers of type {@code H}. */
 abstract class IndexedOutput<T, H> implements OutputFormat<T> {
-    private final @Nullable Function<String, H> getHeader;
+    final @Nullable Function<String, H> getHeader;
 
     IndexedOutput(@Nullable Function<String, H> getHeader) {
         this.getHeader = getHeader;

@@ -2,7 +2,9 @@ package io.spotline.genomics;
 
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
+import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,6 +35,43 @@ final class ReferenceSequences {
     }
 
     /**
+     * Compares the headers of the files after {@code split}'s, which can disagree on a contig that
+     * the first file lacks.
+     */
+    static void compareLaterFiles(
+            FileSplit split, HeaderReader<ReferenceSequences> reader, String formatName)
+            throws IOException {
+        List<FileSplit> files = split.listLaterFiles();
+        if (files.size() < 2) {
+            return;
+        }
+        record Origin(long length, FileSplit file) {}
+        Map<String, Origin> originsByContig = new HashMap<>();
+        for (FileSplit file : files) {
+            reader.readFirstHeader(file)
+                    .lengthsByContig
+                    .forEach(
+                            (contig, length) -> {
+                                Origin origin =
+                                        originsByContig.computeIfAbsent(
+                                                contig, _ -> new Origin(length, file));
+                                if (length != origin.length()) {
+                                    throw new MalformedRecordException(
+                                            "in the same glob, "
+                                                    + file.describeFile()
+                                                    + ": "
+                                                    + describeMismatch(
+                                                            contig,
+                                                            length,
+                                                            origin.length(),
+                                                            origin.file(),
+                                                            formatName));
+                                }
+                            });
+        }
+    }
+
+    /**
      * Throws if a contig has another length in {@code expected}, the header of {@code firstFile}.
      */
     void checkSameAssembly(ReferenceSequences expected, FileSplit firstFile, String formatName) {
@@ -41,14 +80,19 @@ final class ReferenceSequences {
                     long expectedLength = expected.lengthsByContig.getOrDefault(contig, length);
                     if (length != expectedLength) {
                         throw new MalformedRecordException(
-                                "contig %s has length %d, but %d in %s; to read files of different references together, use %s.allowDifferentHeaders()"
-                                        .formatted(
-                                                contig,
-                                                length,
-                                                expectedLength,
-                                                firstFile.describeFile(),
-                                                formatName));
+                                describeMismatch(
+                                        contig, length, expectedLength, firstFile, formatName));
                     }
                 });
+    }
+
+    private static String describeMismatch(
+            String contig,
+            long length,
+            long expectedLength,
+            FileSplit expectedFile,
+            String formatName) {
+        return "contig %s has length %d, but %d in %s; to read files of different references together, use %s.allowDifferentHeaders()"
+                .formatted(contig, length, expectedLength, expectedFile.describeFile(), formatName);
     }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -40,7 +41,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<SamItem> includeHeader() {
-        return new ItemFormat<>(this, SamItem.class, SamItem::new);
+        return new ItemFormat<>(this, this::readRecords, SamItem.class, SamItem::new);
     }
 
     @Override
@@ -50,6 +51,15 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
 
     @Override
     public void readRecords(FileSplit split, Emitter<SamRecord> output) throws IOException {
+        readRecords(split, _ -> {}, output);
+    }
+
+    private void readRecords(
+            FileSplit split, Consumer<LineReader> visitHeaderLine, Emitter<SamRecord> output)
+            throws IOException {
+        if (comparesHeaders) {
+            ReferenceSequences.compareLaterFiles(split, HEADER_READER, "SamFormat");
+        }
         Optional<FileSplit> firstFile = split.findFirstFile();
         if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
             HEADER_READER
@@ -59,12 +69,50 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                             firstFile.get(),
                             "SamFormat");
         }
+        HeaderDefinitions definitions =
+                new HeaderDefinitions(split, SamFormat::isHeaderLine, SamFormat::findDefinition);
         readRecords(
                 split,
                 MANDATORY_COLUMN_COUNT,
                 MANDATORY_COLUMN_COUNT + 1,
-                SamFormat::isHeaderLine,
+                lines -> {
+                    if (!isHeaderLine(lines)) {
+                        return false;
+                    }
+                    if (comparesHeaders) {
+                        definitions.checkLine(lines);
+                    }
+                    visitHeaderLine.accept(lines);
+                    return true;
+                },
                 output);
+    }
+
+    private static Optional<HeaderDefinitions.Definition> findDefinition(LineReader lines) {
+        boolean isContig = Sequences.hasPrefix(lines, "@SQ\t");
+        if (!isContig && !Sequences.hasPrefix(lines, "@RG\t")) {
+            return Optional.empty();
+        }
+        SamHeaderLine line = new SamHeaderLine(lines.decodeLine().stripTrailing());
+        return isContig
+                ? line.findValue("SN")
+                        .flatMap(
+                                name ->
+                                        line.findValue("LN")
+                                                .map(
+                                                        length ->
+                                                                new HeaderDefinitions.Definition(
+                                                                        "contig " + name,
+                                                                        "length " + length)))
+                : line.findValue("ID")
+                        .map(
+                                id ->
+                                        new HeaderDefinitions.Definition(
+                                                "read group " + id,
+                                                line.listFields().stream()
+                                                        .sorted()
+                                                        .toList()
+                                                        .toString()));
     }
 
     /** A string tag can end with a space. */
@@ -87,7 +135,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
         try (LineReader lines = LineReader.open(file)) {
             while (lines.readNonBlankLine() && isHeaderLine(lines)) {
                 lines.stripTrailingSpaces();
-                headerLines.add(Sequences.decodeHeaderLine(lines));
+                headerLines.add(lines.decodeLine());
             }
         }
         return headerLines;
@@ -110,6 +158,9 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
         byte[] bases = fields.copyBytes(9);
         byte[] qualities = fields.copyBytes(10);
         int baseCount = isAbsent(bases) ? 0 : bases.length;
+        if (ByteArrays.findByteOutside(bases, 0, baseCount, '!', '~') < baseCount) {
+            throw fields.createException(9, "* or bases in ASCII");
+        }
         if (!isAbsent(qualities)
                 && (qualities.length != baseCount
                         || ByteArrays.findByteOutside(qualities, 0, baseCount, '!', '~')

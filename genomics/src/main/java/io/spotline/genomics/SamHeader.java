@@ -63,9 +63,9 @@ public final class SamHeader {
     }
 
     /**
-     * Returns all contigs, read groups, programs and comments, each once. Throws if a contig has
-     * two lengths or checksums, or if two read groups share an id; {@link MergedAlignments} can
-     * rename those. A program whose id is taken gets a suffix.
+     * Returns all contigs, read groups, programs and comments, without those that an earlier header
+     * has. Throws if a contig has two lengths or checksums, or if two read groups share an id;
+     * {@link MergedAlignments} can rename those. A program whose id is taken gets a suffix.
      */
     public static SamHeader mergeHeaders(List<SamHeader> headers) {
         SamHeaderMerger merger = new SamHeaderMerger(false);
@@ -87,10 +87,13 @@ public final class SamHeader {
                         .orElse(DEFAULT_VERSION_LINE),
                 contigLines,
                 new ContigDictionary(contigLines.stream().map(SamHeader::parseContig).toList()),
-                lines.stream()
-                        .filter(line -> !line.hasType("HD") && !line.hasType("SQ"))
-                        .distinct()
-                        .toList());
+                removeRepeatedDefinitions(
+                        lines.stream().filter(line -> !line.hasType("HD") && !line.hasType("SQ"))));
+    }
+
+    private static List<SamHeaderLine> removeRepeatedDefinitions(Stream<SamHeaderLine> lines) {
+        Set<SamHeaderLine> definitions = new HashSet<>();
+        return lines.filter(line -> line.hasType("CO") || definitions.add(line)).toList();
     }
 
     /** Returns this header with one more line, such as {@code "@RG\tID:a\tSM:b\tPL:ILLUMINA"}. */
@@ -105,7 +108,8 @@ public final class SamHeader {
                         versionLine,
                         contigLines,
                         dictionary,
-                        Stream.concat(otherLines.stream(), Stream.of(line)).distinct().toList());
+                        removeRepeatedDefinitions(
+                                Stream.concat(otherLines.stream(), Stream.of(line))));
     }
 
     public SamHeader addReadGroup(String id, String sample) {

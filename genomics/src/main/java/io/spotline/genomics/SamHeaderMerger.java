@@ -18,6 +18,9 @@ final class SamHeaderMerger {
     /** A line of the merged header, and the input that it comes from. */
     private record Origin(SamHeaderLine line, String source) {}
 
+    /** A line and its number among the equal lines of one header, which can repeat a comment. */
+    private record Occurrence(String text, int number) {}
+
     private final boolean renamesReadGroups;
     private final Map<String, Origin> contigsByName = new HashMap<>();
     private final Set<List<String>> contigOrders = new LinkedHashSet<>();
@@ -25,7 +28,7 @@ final class SamHeaderMerger {
     private final Map<String, Origin> originsByTag = new HashMap<>();
     // By the fields of a read group, or those of a program and then of its predecessors.
     private final Map<List<Set<String>>, String> idsByDefinition = new HashMap<>();
-    private final Set<String> otherLines = new LinkedHashSet<>();
+    private final Set<Occurrence> otherLines = new LinkedHashSet<>();
     private final Set<List<String>> knownContigLines = new HashSet<>();
     private @Nullable SamHeaderLine versionLine;
 
@@ -76,22 +79,26 @@ final class SamHeaderMerger {
                 newTagsByTag.putIfAbsent(formatTag(line, line.getValue("ID")), formatTag(line, id));
             }
         }
+        Map<String, Integer> countsByText = new HashMap<>();
         for (SamHeaderLine line : lines) {
             String id = idsByLine.get(line);
             if (id == null && !line.hasType("HD") && !line.hasType("SQ")) {
-                otherLines.add(line.text());
+                otherLines.add(
+                        new Occurrence(
+                                line.text(), countsByText.merge(line.text(), 1, Integer::sum)));
             } else if (id != null
                     && Objects.requireNonNull(originsByTag.get(formatTag(line, id)))
                             .equals(new Origin(line, source))) {
                 String referenceTag = line.hasType("PG") ? "PP" : "PG";
                 SamHeaderLine renamed = line.withValue("ID", id);
-                otherLines.add(
+                String text =
                         line.findValue(referenceTag)
                                 .map(programsById::get)
                                 .map(idsByLine::get)
                                 .map(programId -> renamed.withValue(referenceTag, programId))
                                 .orElse(renamed)
-                                .text());
+                                .text();
+                otherLines.add(new Occurrence(text, 1));
             }
         }
         newTagsByTag.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
@@ -110,7 +117,7 @@ final class SamHeaderMerger {
                                         Objects.requireNonNull(contigsByName.get(name))
                                                 .line()
                                                 .text()));
-        lines.addAll(otherLines);
+        otherLines.forEach(line -> lines.add(line.text()));
         return SamHeader.parseLines(lines);
     }
 

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One alignment, with the values of its SAM line: positions are one-based, and {@code *}, {@code =}
  * and 0 keep their meanings.
  *
+ * @param qualities {@code **} for a BAM record of one base with quality 9, whose character would
+ *     mean that it has none
  * @param tags the optional columns, tab-separated; empty without any
  */
 public record SamRecord(
@@ -38,6 +40,19 @@ public record SamRecord(
             start = end + 1;
         }
         return null;
+    }
+
+    /** Returns the number of bases, which is 0 if {@link #bases} is {@code *}. */
+    public int countBases() {
+        return bases.length == 1 && bases[0] == '*' ? 0 : bases.length;
+    }
+
+    /** Returns whether the read has one base with quality 9, which SAM text cannot express. */
+    boolean hasEscapedQuality() {
+        return countBases() == 1
+                && qualities.length == 2
+                && qualities[0] == '*'
+                && qualities[1] == '*';
     }
 
     public SamRecord withTags(String newTags) {
@@ -86,7 +101,7 @@ public record SamRecord(
                 + '\t'
                 + new String(bases, US_ASCII)
                 + '\t'
-                + new String(qualities, US_ASCII)
+                + (hasEscapedQuality() ? "*" : new String(qualities, US_ASCII))
                 + (tags.isEmpty() ? "" : '\t' + tags);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
 import io.spotline.api.LineReader;
+import io.spotline.api.MalformedRecordException;
 
 /** Operations on lines that the text formats share. */
 final class Sequences {
@@ -31,9 +32,14 @@ final class Sequences {
         return new String(lines.getBuffer(), lines.getStart(), length, UTF_8).equals(asciiPrefix);
     }
 
-    /** Decodes the current line with replacement characters, because no record has its text. */
-    static String decodeHeaderLine(LineReader lines) {
-        return new String(lines.getBuffer(), lines.getStart(), lines.getLength(), UTF_8);
+    /** Decodes text of a binary file; invalid UTF-8 is an error that names {@code description}. */
+    static String decodeText(byte[] bytes, int start, int end, String description) {
+        String text = new String(bytes, start, end - start, UTF_8);
+        if (!ByteArrays.isExactDecoding(text, bytes, start, end)) {
+            throw new MalformedRecordException(
+                    description + ": " + ByteArrays.INVALID_UTF8_MESSAGE);
+        }
+        return text;
     }
 
     private static boolean isBase(byte value) {

@@ -22,7 +22,7 @@ record VcfColumns(List<String> columns, ReferenceSequences references) {
         try (LineReader lines = LineReader.open(file)) {
             while (lines.readNonBlankLine() && lines.startsWith('#')) {
                 if (Sequences.hasPrefix(lines, "##contig=")) {
-                    String line = Sequences.decodeHeaderLine(lines);
+                    String line = lines.decodeLine();
                     Matcher id = CONTIG_ID.matcher(line);
                     Matcher length = CONTIG_LENGTH.matcher(line);
                     if (id.find() && length.find()) {
@@ -35,10 +35,17 @@ record VcfColumns(List<String> columns, ReferenceSequences references) {
                 }
             }
         }
-        throw createMissingColumnsException();
+        throw createMissingColumnsException(file);
     }
 
-    static MalformedRecordException createMissingColumnsException() {
+    static MalformedRecordException createMissingColumnsException(FileSplit file)
+            throws IOException {
+        try (LineReader lines = LineReader.open(file)) {
+            if (!lines.readNonBlankLine()) {
+                return new MalformedRecordException(
+                        "the file is empty, but a VCF file without records still has a #CHROM line; its writer may have failed, so write it again or exclude it from the glob");
+            }
+        }
         return new MalformedRecordException(
                 "the VCF header lacks a #CHROM line with at least 8 tab-separated columns");
     }
@@ -49,7 +56,7 @@ record VcfColumns(List<String> columns, ReferenceSequences references) {
             return List.of();
         }
         lines.stripTrailingSpaces();
-        List<String> columns = List.of(Sequences.decodeHeaderLine(lines).split("\t", -1));
+        List<String> columns = List.of(lines.decodeLine().split("\t", -1));
         return columns.size() >= FIXED_COLUMN_COUNT ? columns : List.of();
     }
 

@@ -96,23 +96,24 @@ final class VcfEncoder implements FileEncoder<VcfRecord> {
     }
 
     /**
-     * Returns the largest end that REF, END or, for a symbolic allele, SVLEN gives. Readers differ
-     * in which they use, and each filters the records that the index finds.
+     * Returns the largest end that REF, END or, for a symbolic allele, SVLEN or FORMAT/LEN gives.
+     * Readers differ in which they use, and each filters the records that the index finds.
      */
     private static long computeEnd(byte[] line, int[] ends, long start) {
         long end = start + ends[REFERENCE_COLUMN] - ends[REFERENCE_COLUMN - 1] - 1;
+        boolean isSymbolic =
+                ByteArrays.findByte(
+                                line,
+                                ends[ALTERNATES_COLUMN - 1],
+                                ends[ALTERNATES_COLUMN],
+                                (byte) '<')
+                        < ends[ALTERNATES_COLUMN];
         int infoEnd = ends[INFO_COLUMN];
         for (int entry = ends[INFO_COLUMN - 1] + 1; entry < infoEnd; ) {
             int entryEnd = ByteArrays.findByte(line, entry, infoEnd, (byte) ';');
             if (hasPrefix(line, entry, "END=")) {
                 end = Math.max(end, parseMagnitude(line, entry + "END=".length()));
-            } else if (hasPrefix(line, entry, "SVLEN=")
-                    && ByteArrays.findByte(
-                                    line,
-                                    ends[ALTERNATES_COLUMN - 1],
-                                    ends[ALTERNATES_COLUMN],
-                                    (byte) '<')
-                            < ends[ALTERNATES_COLUMN]) {
+            } else if (hasPrefix(line, entry, "SVLEN=") && isSymbolic) {
                 for (int value = entry + "SVLEN=".length();
                         value < entryEnd;
                         value = ByteArrays.findByte(line, value, entryEnd, (byte) ',') + 1) {
@@ -121,7 +122,33 @@ final class VcfEncoder implements FileEncoder<VcfRecord> {
             }
             entry = entryEnd + 1;
         }
-        return end;
+        return isSymbolic ? Math.max(end, start + findMaxBlockLength(line, infoEnd + 1)) : end;
+    }
+
+    /** Returns the largest LEN of the samples, with which VCF 4.5 ends a reference block, or 0. */
+    private static long findMaxBlockLength(byte[] line, int formatStart) {
+        int lineEnd = line.length - 1;
+        if (formatStart >= lineEnd) {
+            return 0;
+        }
+        int columnEnd = ByteArrays.findByte(line, formatStart, lineEnd, (byte) '\t');
+        int keyIndex =
+                List.of(
+                                new String(line, formatStart, columnEnd - formatStart, UTF_8)
+                                        .split(":", -1))
+                        .indexOf("LEN");
+        long maxLength = 0;
+        while (keyIndex >= 0 && columnEnd < lineEnd) {
+            int valueStart = columnEnd + 1;
+            columnEnd = ByteArrays.findByte(line, valueStart, lineEnd, (byte) '\t');
+            for (int index = 0; index < keyIndex && valueStart < columnEnd; index++) {
+                valueStart = ByteArrays.findByte(line, valueStart, columnEnd, (byte) ':') + 1;
+            }
+            if (valueStart < columnEnd) {
+                maxLength = Math.max(maxLength, parseMagnitude(line, valueStart));
+            }
+        }
+        return maxLength;
     }
 
     /** The line ends with a line feed, which ends the comparison too. */

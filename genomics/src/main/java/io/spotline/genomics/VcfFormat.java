@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Text VCF. Every record must have the columns of the {@code #CHROM} line. Records identify samples
@@ -36,7 +37,7 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<VcfItem> includeHeader() {
-        return new ItemFormat<>(this, VcfItem.class, VcfItem::new);
+        return new ItemFormat<>(this, this::readRecords, VcfItem.class, VcfItem::new);
     }
 
     @Override
@@ -45,26 +46,68 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
         try (LineReader lines = LineReader.open(file)) {
             while (lines.readNonBlankLine() && lines.startsWith('#')) {
                 lines.stripTrailingSpaces();
-                headerLines.add(Sequences.decodeHeaderLine(lines));
+                headerLines.add(lines.decodeLine());
                 if (!VcfColumns.parseColumns(lines).isEmpty()) {
                     return headerLines;
                 }
             }
         }
-        throw VcfColumns.createMissingColumnsException();
+        throw VcfColumns.createMissingColumnsException(file);
     }
 
     @Override
     public void readRecords(FileSplit split, Emitter<VcfRecord> output) throws IOException {
+        readRecords(split, _ -> {}, output);
+    }
+
+    private void readRecords(
+            FileSplit split, Consumer<LineReader> visitHeaderLine, Emitter<VcfRecord> output)
+            throws IOException {
         VcfColumns header = HEADER_READER.readHeader(split.getWholeFile());
+        if (comparesHeaders) {
+            ReferenceSequences.compareLaterFiles(
+                    split, file -> HEADER_READER.readHeader(file).references(), "VcfFormat");
+        }
         Optional<FileSplit> firstFile = split.findFirstFile();
         if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
             header.checkCompatibility(
                     HEADER_READER.readFirstHeader(firstFile.get()), firstFile.get());
         }
         int columnCount = header.columns().size();
+        HeaderDefinitions definitions =
+                new HeaderDefinitions(
+                        split, lines -> lines.startsWith('#'), VcfFormat::findDefinition);
         readRecords(
-                split, columnCount, columnCount, lines -> checkHeaderLine(lines, header), output);
+                split,
+                // Without samples, FORMAT describes nothing, and tools differ in writing it.
+                columnCount == VcfColumns.FIRST_SAMPLE_INDEX
+                        ? VcfColumns.FIXED_COLUMN_COUNT
+                        : columnCount,
+                columnCount,
+                lines -> {
+                    if (!checkHeaderLine(lines, header)) {
+                        return false;
+                    }
+                    if (comparesHeaders) {
+                        definitions.checkLine(lines);
+                    }
+                    visitHeaderLine.accept(lines);
+                    return true;
+                },
+                output);
+    }
+
+    private static Optional<HeaderDefinitions.Definition> findDefinition(LineReader lines) {
+        if (!Sequences.hasPrefix(lines, "##contig=")) {
+            return Optional.empty();
+        }
+        return VcfHeaderLine.parseLine(lines.decodeLine().stripTrailing())
+                .findContig()
+                .filter(contig -> contig.length() > 0)
+                .map(
+                        contig ->
+                                new HeaderDefinitions.Definition(
+                                        "contig " + contig.name(), "length " + contig.length()));
     }
 
     /**

@@ -118,8 +118,15 @@ public final class VcfHeader {
     }
 
     private VcfHeader addLines(List<String> lines) {
-        return mergeLines(
-                Map.of("the header", Stream.concat(getLines().stream(), lines.stream()).toList()));
+        VcfHeader merged =
+                mergeLines(
+                        Map.of(
+                                "the header",
+                                Stream.concat(getLines().stream(), lines.stream()).toList()));
+        // The headers of many keys share one dictionary in memory.
+        return merged.getContigs().equals(getContigs())
+                ? new VcfHeader(merged.metaLines, dictionary, merged.samples)
+                : merged;
     }
 
     private static VcfHeader mergeLines(Map<String, List<String>> linesBySource) {

@@ -23,22 +23,21 @@ class PublishedFilesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "example.fastq, 3, 75, false",
-        "example_dos.fastq, 3, 75, false",
-        "example.fastq.gz, 3, 75, false",
-        "example.fastq.bgz, 3, 75, false",
-        "r1.fq, 5, 500, false",
-        "r2.fq, 5, 500, false",
-        "zero_length.fastq, 5, 280, false",
-        "misc_dna_original_sanger.fastq, 4, 153, false",
-        "sanger_full_range_original_sanger.fastq, 2, 188, false",
-        "illumina_full_range_original_illumina.fastq, 2, 126, false",
-        "tricky.fastq, 4, 144, true",
-        "wrapping_original_sanger.fastq, 3, 410, true",
-        "longreads_original_sanger.fastq, 10, 3665, true"
+        "example.fastq, 3, 75",
+        "example_dos.fastq, 3, 75",
+        "example.fastq.gz, 3, 75",
+        "example.fastq.bgz, 3, 75",
+        "r1.fq, 5, 500",
+        "r2.fq, 5, 500",
+        "zero_length.fastq, 5, 280",
+        "misc_dna_original_sanger.fastq, 4, 153",
+        "sanger_full_range_original_sanger.fastq, 2, 188",
+        "illumina_full_range_original_illumina.fastq, 2, 126",
+        "tricky.fastq, 4, 144",
+        "wrapping_original_sanger.fastq, 3, 410",
+        "longreads_original_sanger.fastq, 10, 3665"
     })
-    void readsValidFastq(String name, int recordCount, int baseCount, boolean isWrapped)
-            throws IOException {
+    void readsValidFastq(String name, int recordCount, int baseCount) throws IOException {
         byte[] bytes = readFile("valid/" + name);
 
         List<FastqRecord> records = readRecords(new FastqFormat(), bytes, WHOLE_FILE);
@@ -47,14 +46,9 @@ class PublishedFilesTest {
         assertThat(records.stream().mapToInt(record -> record.bases().length).sum())
                 .isEqualTo(baseCount);
         for (int splitBytes : SPLIT_SIZES) {
-            if (isWrapped) {
-                assertThatThrownBy(() -> readRecords(new FastqFormat(), bytes, splitBytes))
-                        .hasMessageContaining("createUnsplitFormat");
-            } else {
-                assertThat(readRecords(new FastqFormat(), bytes, splitBytes))
-                        .usingRecursiveComparison()
-                        .isEqualTo(records);
-            }
+            assertThat(readRecords(new FastqFormat(), bytes, splitBytes))
+                    .usingRecursiveComparison()
+                    .isEqualTo(records);
         }
     }
 

@@ -123,6 +123,19 @@ class TextFormatsTest {
         }
     }
 
+    @Test
+    void readsWrappedFastqAtEverySplitSize() throws IOException {
+        String text = "@a\nAC\n+\nII\n@b\nAC\nGT\n+\n@I\n+I\n".repeat(3);
+        for (int splitBytes = 1; splitBytes < text.length(); splitBytes++) {
+            assertThat(InMemorySplit.readRecords(new FastqFormat(), text, splitBytes))
+                    .extracting(record -> new String(record.qualities(), UTF_8))
+                    .containsExactly("II", "@I+I", "II", "@I+I", "II", "@I+I");
+        }
+        String lateText = "@a\nAC\n+\nII\n".repeat(20_000) + text;
+        assertThatThrownBy(() -> InMemorySplit.readRecords(new FastqFormat(), lateText, 100_000))
+                .hasMessageContaining("createUnsplitFormat");
+    }
+
     /** Splits may reject more than one reader does (wrapped FASTQ), but never read differently. */
     @ParameterizedTest
     @MethodSource("createExamples")

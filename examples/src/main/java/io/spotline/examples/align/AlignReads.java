@@ -42,7 +42,7 @@ public final class AlignReads implements Job {
         // bwa estimates insert sizes per chunk of input, and -K fixes the chunks.
         Command bwa =
                 Command.create("bwa", "mem", "-p", "-K", "10000000", "./" + referenceName, "-")
-                        .withSideFiles(reference + ".{amb,ann,bwt,pac,sa}");
+                        .withSideFiles(reference + ".[6abps]*");
 
         Dataset<SamLine> lines =
                 readMates(pipeline, "first")

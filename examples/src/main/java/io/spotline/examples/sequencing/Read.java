@@ -6,7 +6,8 @@ import io.spotline.genomics.SamRecord;
 /** An alignment and its sample. */
 record Read(String sample, SamRecord alignment) {
     /**
-     * Emits each region of {@code length} bases that the read overlaps, such as {@code chr1:1-500}.
+     * Emits each region of {@code length} bases that the read overlaps, as a line of a bcftools
+     * targets file. The form {@code chr1:1-500} is ambiguous for a contig with a colon.
      */
     void emitRegions(int length, Emitter<String> output) {
         if (alignment.position() > 0) {
@@ -14,7 +15,7 @@ record Read(String sample, SamRecord alignment) {
             for (long start = (alignment.position() - 1L) / length * length + 1;
                     start <= end;
                     start += length) {
-                output.emit(alignment.contig() + ":" + start + "-" + (start + length - 1));
+                output.emit(alignment.contig() + "\t" + start + "\t" + (start + length - 1));
             }
         }
     }

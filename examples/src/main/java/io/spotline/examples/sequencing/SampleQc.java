@@ -24,7 +24,7 @@ record SampleQc(
                         (flags & UNMAPPED) == 0 ? 1 : 0,
                         (flags & (PROPER_PAIR | UNMAPPED)) == PROPER_PAIR ? 1 : 0,
                         (flags & DUPLICATE) != 0 ? 1 : 0,
-                        read.alignment().bases().length);
+                        read.alignment().countBases());
     }
 
     SampleQc addCounts(SampleQc other) {

@@ -34,7 +34,7 @@ public final class SequencingPipeline implements Job {
                 samtools fixmate -m -u - -""";
     private static final String CALL_SCRIPT =
             """
-            bcftools mpileup --no-version -Ou -a AD,DP -f "$1" -t "$2" *.sam |
+            bcftools mpileup --no-version -Ou -a AD,DP -f "$1" -T region.tsv *.sam |
                 bcftools call --no-version -mv""";
 
     record Batch(Lane lane, long index) {}
@@ -59,7 +59,7 @@ public final class SequencingPipeline implements Job {
                 .toFile("variants")
                 .withHeaders(VcfItem::header)
                 .map(VcfRecord.class, VcfItem::record)
-                .write(new VcfOutput());
+                .write(new VcfOutput(_ -> settings.createVcfHeader()));
         reads.map(SampleQc.class, SampleQc::countRead)
                 .named("count reads")
                 .keyBy(String.class, SampleQc::sample)
@@ -70,10 +70,10 @@ public final class SequencingPipeline implements Job {
 
     /** bwa's results depend on its batches, so read counts alone define them. */
     private static Dataset<Read> alignReads(Pipeline pipeline, Settings settings) {
-        // The index has .amb, .ann, .bwt, .pac, .sa and sometimes .alt.
+        // The index has .amb, .ann, .bwt, .pac, .sa and sometimes .alt; after .64 with index -6.
         Command bwa =
                 createScript(ALIGN_SCRIPT, settings)
-                        .withSideFiles(settings.reference() + ".[abps]*")
+                        .withSideFiles(settings.reference() + ".[6abps]*")
                         .withCores(settings.alignerCoreCount())
                         .withMemoryBytes(settings.alignerMemoryBytes());
         FastqBatchFormat format = new FastqBatchFormat(settings.batchPairCount());
@@ -152,7 +152,8 @@ public final class SequencingPipeline implements Job {
                         (region, values, call, output) -> {
                             SamFiles files = new SamFiles(call, settings, settings.listSamples());
                             values.forEach(value -> files.writeRead(value.read()));
-                            call.runCommand(settings.getLocalFasta(), region);
+                            call.writeLines("region.tsv", List.of(region), line -> line);
+                            call.runCommand(settings.getLocalFasta());
                             call.readFile(STANDARD_STREAM, new VcfFormat().includeHeader(), output);
                         })
                 .named("bcftools call");

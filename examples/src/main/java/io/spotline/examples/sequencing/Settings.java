@@ -3,6 +3,7 @@ package io.spotline.examples.sequencing;
 import io.spotline.api.Pipeline;
 import io.spotline.examples.Arguments;
 import io.spotline.genomics.SamHeader;
+import io.spotline.genomics.VcfHeader;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,13 @@ record Settings(
 
     SamHeader createHeader(String sample) {
         return contigs.addReadGroup(sample, sample);
+    }
+
+    /** bcftools adds the other lines, but never runs if no read is mapped. */
+    VcfHeader createVcfHeader() {
+        return VcfHeader.parseHeader("")
+                .addContigs(contigs.getContigs())
+                .withSamples(listSamples());
     }
 
     List<String> listSamples() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.local.LocalRunner;
+import io.spotline.genomics.SamRecord;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -63,5 +64,12 @@ class SequencingPipelineTest {
         assertThatThrownBy(() -> GenerateSamples.writeInputs(directory, 1, 10, 1))
                 .isInstanceOf(FileAlreadyExistsException.class);
         assertThat(directory.resolve("genome.fa")).hasContent(READ);
+    }
+
+    @Test
+    void countsNoBasesOfEmptyRead() {
+        byte[] absent = {'*'};
+        SamRecord read = new SamRecord("r", 4, "*", 0, 0, "*", "*", 0, 0, absent, absent, "");
+        assertThat(SampleQc.countRead(new Read("S1", read)).baseCount()).isZero();
     }
 }

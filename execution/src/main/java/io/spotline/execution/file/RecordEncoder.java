@@ -4,7 +4,10 @@ import io.spotline.api.FileEncoder;
 import io.spotline.execution.file.FileOutput.EncodedRecord;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -12,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the items of a dataset, of type {@code S}, as the records of their keys' files. */
 public final class RecordEncoder<S, T> extends Operator<S> {
-    private static final int MAX_ENCODER_COUNT = 1024;
+    private static final int MAX_ENCODER_COUNT = 1 << 17;
+    private static final int MAX_PINNED_ENCODER_COUNT = 1024;
 
     private final OperatorContext context;
     private final FileOutput<T> definition;
@@ -20,7 +24,9 @@ public final class RecordEncoder<S, T> extends Operator<S> {
     private final Function<? super S, ? extends @Nullable T> getRecord;
     private final Operator<EncodedRecord> output;
     private final boolean isSorted;
-    private final Map<String, FileEncoder<T>> encodersByKey = new HashMap<>();
+    // An encoder's size is unknown, so all but the first ones yield to a shortage of heap.
+    private final Map<String, SoftReference<FileEncoder<T>>> encodersByKey = new HashMap<>();
+    private final List<FileEncoder<T>> pinnedEncoders = new ArrayList<>();
 
     public RecordEncoder(
             OperatorContext context,
@@ -50,7 +56,8 @@ public final class RecordEncoder<S, T> extends Operator<S> {
     }
 
     private FileEncoder<T> getEncoder(String key) {
-        FileEncoder<T> encoder = encodersByKey.get(key);
+        SoftReference<FileEncoder<T>> reference = encodersByKey.get(key);
+        FileEncoder<T> encoder = reference == null ? null : reference.get();
         if (encoder == null) {
             // An invalid key fails the job here, where the failure can name its record.
             var _ = definition.getBaseName(key);
@@ -58,7 +65,10 @@ public final class RecordEncoder<S, T> extends Operator<S> {
                 encodersByKey.clear();
             }
             encoder = definition.createEncoder(context, key);
-            encodersByKey.put(key, encoder);
+            encodersByKey.put(key, new SoftReference<>(encoder));
+            if (pinnedEncoders.size() < MAX_PINNED_ENCODER_COUNT) {
+                pinnedEncoders.add(encoder);
+            }
         }
         return encoder;
     }

@@ -12,6 +12,7 @@ import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.BucketSample;
 import io.spotline.protocol.InputLimits;
 import io.spotline.protocol.SideOutputs;
+import io.spotline.protocol.SourceSplits;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
 import io.spotline.protocol.message.FailureKind;
@@ -24,7 +25,6 @@ import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.Source;
-import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
@@ -231,11 +231,7 @@ public final class LocalRunner {
                             .addAllInputs(
                                     StageLayouts.computeInputRanges(stage, shapes, layout, index));
             if (stage.hasSource()) {
-                task.addAllSplits(stage.getSource().getTasks(index).getSplitsList());
-                SourceTask firstTask = stage.getSource().getTasks(0);
-                if (firstTask.hasFirstObject()) {
-                    task.setFirstObject(firstTask.getFirstObject());
-                }
+                SourceSplits.addSplits(stage.getSource(), index, task);
             }
             Path file = getOutputFile(stage, layout, index);
             tasks.add(() -> runTask(task.build(), inputs, file));

@@ -195,6 +195,7 @@ public final class StageReaders {
                 SourceReader.readSplit(
                         split,
                         firstObject,
+                        task.getTask().getLaterObjectsList(),
                         format,
                         task.getEnvironment(),
                         task.allowsBadRecords() ? context::rejectOrFail : null,

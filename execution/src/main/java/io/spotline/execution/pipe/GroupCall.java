@@ -8,6 +8,7 @@ import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.sink.Utf8;
+import io.spotline.execution.source.LegacyInputFormat;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedInputStream;
@@ -17,13 +18,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,20 +51,22 @@ final class GroupCall implements CommandCall {
 
     private final OperatorContext context;
     private final Object key;
+    private final boolean usesLegacyRules;
     private final CommandDirectory directory;
-    private final Set<String> inputNames = new HashSet<>();
-    private final List<ChecksummedFile> inputFiles = new ArrayList<>();
+    private final Map<String, Object> fileKeysByInputName = new HashMap<>();
+    private final Map<ChecksummedFile, FileChannel> channelsByInputFile = new LinkedHashMap<>();
     private final List<Closeable> openInputs = new ArrayList<>();
     private final List<Closeable> openOutputs = new ArrayList<>();
     private @Nullable ChecksummedFile standardInput;
     private volatile boolean isEnded;
 
     /** {@code key} describes the group in failures. */
-    GroupCall(OperatorContext context, Command command, CommandLocale locale, Object key) {
+    GroupCall(OperatorContext context, Command command, boolean usesLegacyRules, Object key) {
+        this.usesLegacyRules = usesLegacyRules;
         this.context = context;
         this.key = key;
-        directory = runFileStep(() -> new CommandDirectory(context, command, locale));
-        inputNames.addAll(runFileStep(this::listFiles));
+        directory = runFileStep(() -> new CommandDirectory(context, command, CommandLocale.UTF_8));
+        runFileStep(this::listFiles).forEach(this::addInputName);
     }
 
     @Override
@@ -71,16 +77,17 @@ final class GroupCall implements CommandCall {
             throw new IllegalArgumentException(
                     "fileName=\"%s\" exists already".formatted(fileName));
         }
-        ChecksummedFile file = runFileStep(directory::createPrivateFile);
+        ChecksummedFile file;
         if (isStandardInput) {
+            file = runFileStep(directory::createPrivateFile);
             standardInput = file;
         } else {
-            // The private link outlives a deletion by the command, so it can be verified
-            // afterwards.
             runFileStep(() -> Files.createDirectories(path.getParent()));
-            runFileStep(() -> Files.createLink(path, file.getPath()));
-            inputFiles.add(file);
-            inputNames.add(directory.getWorkingDirectory().relativize(path).toString());
+            file = new ChecksummedFile(runFileStep(() -> Files.createFile(path)));
+            // The descriptor outlives a deletion by the command, and reserves the inode number. A
+            // second hard link would too, but gzip refuses such a file.
+            channelsByInputFile.put(file, runFileStep(() -> FileChannel.open(path)));
+            addInputName(directory.getWorkingDirectory().relativize(path).toString());
         }
         OutputStream stream = new InputFileStream(runFileStep(file::openAppendingStream));
         openInputs.add(stream);
@@ -132,9 +139,9 @@ final class GroupCall implements CommandCall {
     }
 
     private void verifyInputFiles() throws IOException {
-        for (ChecksummedFile file : inputFiles) {
+        for (Map.Entry<ChecksummedFile, FileChannel> input : channelsByInputFile.entrySet()) {
             try {
-                file.verifyLink(file.getPath());
+                input.getKey().verifyChannel(input.getValue());
             } catch (IOException exception) {
                 throw new IOException(
                         "the disk or the command has modified an input file: "
@@ -145,8 +152,9 @@ final class GroupCall implements CommandCall {
     }
 
     @Override
-    public <R> void readFile(String fileName, InputFormat<R> format, Emitter<R> output) {
+    public <R> void readFile(String fileName, InputFormat<R> fileFormat, Emitter<R> output) {
         checkActive();
+        InputFormat<R> format = usesLegacyRules ? new LegacyInputFormat<>(fileFormat) : fileFormat;
         if (fileName.equals(STANDARD_STREAM)) {
             runFileAction(() -> directory.readStandardOutput(format, output));
             return;
@@ -187,9 +195,22 @@ final class GroupCall implements CommandCall {
     @Override
     public List<String> listOutputFiles() {
         checkActive();
-        return runFileStep(this::listFiles).stream()
-                .filter(name -> !inputNames.contains(name))
-                .toList();
+        return runFileStep(this::listFiles).stream().filter(name -> !isInputFile(name)).toList();
+    }
+
+    private boolean isInputFile(String name) {
+        Object fileKey = fileKeysByInputName.get(name);
+        return fileKey != null && (usesLegacyRules || fileKey.equals(readFileKey(name)));
+    }
+
+    private void addInputName(String name) {
+        fileKeysByInputName.put(name, readFileKey(name));
+    }
+
+    /** Returns the device and inode, which differ once the command has replaced the file. */
+    private Object readFileKey(String name) {
+        Path path = directory.getWorkingDirectory().resolve(name);
+        return runFileStep(() -> Files.readAttributes(path, BasicFileAttributes.class)).fileKey();
     }
 
     private List<String> listFiles() throws IOException {
@@ -237,6 +258,7 @@ final class GroupCall implements CommandCall {
     /** Call when the function has returned or thrown. */
     void endCall() {
         isEnded = true;
+        runFileAction(() -> closeStreams(new ArrayList<>(channelsByInputFile.values())));
         runFileAction(() -> closeStreams(openInputs));
         runFileAction(() -> closeStreams(openOutputs));
         runFileAction(directory::deleteFiles);

@@ -14,7 +14,10 @@ public final class GroupCommands {
     private GroupCommands() {}
 
     public static <K, T, R> StageReader<R> createReader(
-            KeyDefinition<K, T> key, Command command, GroupCommandFunction<K, T, R> function) {
+            KeyDefinition<K, T> key,
+            Command command,
+            boolean usesLegacyRules,
+            GroupCommandFunction<K, T, R> function) {
         return (readerContext, stageOutput) -> {
             OperatorContext context =
                     new OperatorContext(
@@ -29,7 +32,7 @@ public final class GroupCommands {
                                 Object description = new KeyedReaders.WithKey(groupKey);
                                 GroupCall call =
                                         new GroupCall(
-                                                context, command, CommandLocale.UTF_8, description);
+                                                context, command, usesLegacyRules, description);
                                 try {
                                     function.apply(groupKey, values, call, output);
                                 } catch (Throwable cause) {

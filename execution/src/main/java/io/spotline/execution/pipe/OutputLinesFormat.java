@@ -20,7 +20,8 @@ public final class OutputLinesFormat implements InputFormat<String> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
-        try (LineReader lines = LineReader.open(split)) {
+        try (LineReader lines =
+                split.usesLegacyRules() ? LineReader.open(split) : LineReader.openVerbatim(split)) {
             while (lines.readLine()) {
                 output.emit(lines.decodeLine());
             }

@@ -60,10 +60,14 @@ public final class PipeOperator<T, R> extends Operator<T> {
         context.task().recordActivity();
         byte[] line;
         try {
-            line =
-                    Utf8.encodeText(
-                            Objects.requireNonNull(
-                                    formatRecord.apply(record), "formatRecord returned null"));
+            String text =
+                    Objects.requireNonNull(
+                            formatRecord.apply(record), "formatRecord returned null");
+            if (outputFormat instanceof OutputLinesFormat && text.endsWith("\r")) {
+                throw new IllegalArgumentException(
+                        "the result of formatRecord ends with CR, which the command's output would lose as part of a CRLF; remove or escape it, or pass an InputFormat to pipe");
+            }
+            line = Utf8.encodeText(text);
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
         }

@@ -1,5 +1,8 @@
 package io.spotline.execution.plan;
 
+import io.spotline.api.InputFormat;
+import io.spotline.api.TsvOptions;
+import io.spotline.execution.source.LegacyInputFormat;
 import io.spotline.protocol.message.JobStart;
 
 /**
@@ -13,7 +16,9 @@ enum FormatVersion {
      * files are not split.
      */
     V0(0),
-    V1(1);
+    /** Release 0.3.0: also {@link io.spotline.api.FileSplit#usesLegacyRules}. */
+    V1(1),
+    V2(2);
 
     final int number;
 
@@ -21,9 +26,22 @@ enum FormatVersion {
         this.number = number;
     }
 
+    boolean usesLegacyRules() {
+        return this == V0 || this == V1;
+    }
+
+    <T> InputFormat<T> applyRules(InputFormat<T> format) {
+        return usesLegacyRules() ? new LegacyInputFormat<>(format) : format;
+    }
+
+    /** In a legacy job, the TSV writers and {@code readTsv} treat quotes as ordinary text. */
+    TsvOptions applyLiteralQuotes(TsvOptions options) {
+        return usesLegacyRules() ? options.withLiteralQuotes() : options;
+    }
+
     static FormatVersion findVersion(DefinitionContext context) {
         if (!(context instanceof DefinitionContext.Worker(JobStart start))) {
-            return V1;
+            return V2;
         }
         int number = start.getGraph().getFormatVersion();
         for (FormatVersion version : values()) {

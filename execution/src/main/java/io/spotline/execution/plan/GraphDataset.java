@@ -159,7 +159,13 @@ final class GraphDataset<T> implements Dataset<T> {
                 graph.formatVersion == FormatVersion.V0 ? CommandLocale.ASCII : CommandLocale.UTF_8;
         OperatorFactory<T, R> factory =
                 (context, output) ->
-                        new PipeOperator<>(context, command, locale, formatRecord, format, output);
+                        new PipeOperator<>(
+                                context,
+                                command,
+                                locale,
+                                formatRecord,
+                                graph.formatVersion.applyRules(format),
+                                output);
         GraphDataset<R> piped =
                 graph.addDataset(
                                 "pipe",
@@ -282,7 +288,8 @@ final class GraphDataset<T> implements Dataset<T> {
                         "writeTsv",
                         outputName,
                         options.getFileSuffix(".tsv"),
-                        LineFormat.createTsvFormat(type, tsvOptions),
+                        LineFormat.createTsvFormat(
+                                type, graph.formatVersion.applyLiteralQuotes(tsvOptions)),
                         options)
                 .addFunctions(tsvOptions.toString());
     }

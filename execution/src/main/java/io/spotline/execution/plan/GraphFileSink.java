@@ -143,7 +143,10 @@ record GraphFileSink<S, T>(
 
     @Override
     public void write(OutputFormat<T> format) {
-        addOperators("write", format, format);
+        addOperators(
+                "write",
+                dataset.graph.formatVersion.usesLegacyRules() ? format.withLegacyRules() : format,
+                format);
     }
 
     @Override
@@ -160,7 +163,10 @@ record GraphFileSink<S, T>(
         addOperators(
                 "writeTsv",
                 LineEncoder.createFormat(
-                        LineFormat.createTsvFormat(type, tsvOptions), options, ".tsv"),
+                        LineFormat.createTsvFormat(
+                                type, dataset.graph.formatVersion.applyLiteralQuotes(tsvOptions)),
+                        options,
+                        ".tsv"),
                 options.toString(),
                 tsvOptions.toString());
     }

@@ -141,7 +141,11 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                 graph.addDataset(
                                 "pipeByKey",
                                 new Operation.Keyed(
-                                        GroupCommands.createReader(key, command, function)),
+                                        GroupCommands.createReader(
+                                                key,
+                                                command,
+                                                graph.formatVersion.usesLegacyRules(),
+                                                function)),
                                 resultType,
                                 CommandNodes.addSideFiles(graph, shuffle, command),
                                 CommandNodes.describeCommand(command))

@@ -70,6 +70,11 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
+    public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
+        return readTsv(glob, type, graph.formatVersion.applyLiteralQuotes(TsvOptions.DEFAULT));
+    }
+
+    @Override
     public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type, TsvOptions options) {
         return addFileSource(glob, new TsvFormat<>(type, options))
                 .addFunctions("without header " + options);
@@ -105,7 +110,8 @@ final class GraphPipeline implements Pipeline {
             Function<String, FlatMapFunction<T, R>> createFunction) {
         StageReader<R> reader =
                 StageReaders.createFileReader(
-                        format, split -> createFunction.apply(SourceReader.getFileName(split)));
+                        graph.formatVersion.applyRules(format),
+                        split -> createFunction.apply(SourceReader.getFileName(split)));
         return addFileSource(glob, format, resultType, reader).addFunctions(format, createFunction);
     }
 
@@ -117,7 +123,8 @@ final class GraphPipeline implements Pipeline {
             Function<String, FlatMapFunction<T, R>> createFunction) {
         StageReader<R> reader =
                 StageReaders.createFileReader(
-                        format, split -> createFunction.apply(InputSplits.getLogicalUri(split)));
+                        graph.formatVersion.applyRules(format),
+                        split -> createFunction.apply(InputSplits.getLogicalUri(split)));
         return addFileSource(glob, format, resultType, reader)
                 .addFunctions(format, createFunction, "with URI");
     }
@@ -188,7 +195,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T> List<T> load(String glob, InputFormat<T> format) {
-        return pinnedInputs.loadRecords(glob, format);
+        return pinnedInputs.loadRecords(glob, graph.formatVersion.applyRules(format));
     }
 
     @Override
@@ -209,7 +216,10 @@ final class GraphPipeline implements Pipeline {
 
     private <T> GraphDataset<T> addFileSource(String glob, InputFormat<T> format) {
         return addFileSource(
-                glob, format, format.getRecordType(), StageReaders.createFileReader(format));
+                glob,
+                format,
+                format.getRecordType(),
+                StageReaders.createFileReader(graph.formatVersion.applyRules(format)));
     }
 
     private <R> GraphDataset<R> addFileSource(

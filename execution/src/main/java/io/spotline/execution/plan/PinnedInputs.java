@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.source.IndexFiles;
 import io.spotline.execution.source.PinnedHeaders;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.protocol.message.PinnedFile;
@@ -154,7 +155,8 @@ public final class PinnedInputs {
     private List<PinnedFile> getFiles(String glob) {
         return getFiles(
                 new Key(glob, ""),
-                (source, objects) -> {
+                (source, matches) -> {
+                    List<ObjectInfo> objects = IndexFiles.removeIndexFiles(matches);
                     reserveBytes(
                             glob,
                             objects.stream().mapToLong(ObjectInfo::length).sum(),

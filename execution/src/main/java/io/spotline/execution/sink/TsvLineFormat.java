@@ -21,11 +21,14 @@ final class TsvLineFormat<T> extends LineFormat<T> {
     private final byte[] nullMarker;
     // An explicit null marker asks for a round trip.
     private final boolean checksRoundTrip;
+    // A dataset of single values is written as plain lines, which readText reads.
+    private final boolean quotesEmptyRows;
     private final MethodHandle appendFields;
 
     TsvLineFormat(Class<T> type, TsvOptions options) {
         this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
         this.checksRoundTrip = options.nullMarker().isPresent();
+        this.quotesEmptyRows = type.isRecord() && options.equals(TsvOptions.DEFAULT);
         if (type.isRecord() && type.getRecordComponents().length == 0) {
             throw new IllegalArgumentException("type=" + type.getName() + " has no components");
         }
@@ -53,6 +56,8 @@ final class TsvLineFormat<T> extends LineFormat<T> {
         }
         if (checksRoundTrip) {
             buffer.checkRow(rowStart);
+        } else if (quotesEmptyRows) {
+            buffer.quoteEmptyRow(rowStart);
         }
         buffer.endRow();
     }

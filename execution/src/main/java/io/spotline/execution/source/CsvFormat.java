@@ -16,8 +16,13 @@ public final class CsvFormat<T> implements InputFormat<T> {
     /**
      * @param fieldIndexes the field of each component
      * @param isAtFileStart whether no line precedes the header
+     * @param hasQuotedTitle whether the section's title is quoted; if not, {@code "[a]"} is a value
      */
-    private record Header(CsvLayout layout, List<Integer> fieldIndexes, boolean isAtFileStart) {}
+    private record Header(
+            CsvLayout layout,
+            List<Integer> fieldIndexes,
+            boolean isAtFileStart,
+            boolean hasQuotedTitle) {}
 
     private final Class<T> type;
     private final CsvOptions options;
@@ -45,7 +50,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
         Header header;
         try (CsvRows rows = new CsvRows(split.getWholeFile(), options, /* isProbe= */ false)) {
             rows.findFirstLine();
-            header = readHeader(rows);
+            header = readHeader(rows, split.usesLegacyRules());
             if (header == null) {
                 return;
             }
@@ -81,17 +86,19 @@ public final class CsvFormat<T> implements InputFormat<T> {
     }
 
     /** Returns null for a file that has only blank lines. */
-    private @Nullable Header readHeader(CsvRows rows) throws IOException {
+    private @Nullable Header readHeader(CsvRows rows, boolean usesLegacyRules) throws IOException {
         boolean isAtFileStart = options.section().isEmpty();
         if (!isAtFileStart) {
             skipToSection(rows, options.section().orElseThrow());
         }
+        boolean hasQuotedTitle = !isAtFileStart && rows.containsQuote();
         if (!options.hasHeader()) {
             int columnCount = parser.getComponentNames().size();
             return new Header(
-                    new CsvLayout(options, columnCount),
+                    new CsvLayout(options, columnCount, usesLegacyRules),
                     IntStream.range(0, columnCount).boxed().toList(),
-                    isAtFileStart);
+                    isAtFileStart,
+                    hasQuotedTitle);
         }
         for (; rows.readRow(); isAtFileStart = false) {
             if (!rows.isBlank() && rows.countFilledFields() > 0) {
@@ -99,9 +106,10 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 int columnCount =
                         options.section().isPresent() ? rows.countFilledFields() : names.size();
                 return new Header(
-                        new CsvLayout(options, columnCount),
+                        new CsvLayout(options, columnCount, usesLegacyRules),
                         IntStream.of(parser.findFieldIndexes(names)).boxed().toList(),
-                        isAtFileStart);
+                        isAtFileStart,
+                        hasQuotedTitle);
             }
         }
         return null;
@@ -111,16 +119,30 @@ public final class CsvFormat<T> implements InputFormat<T> {
         List<String> otherSections = new ArrayList<>();
         while (rows.readRow()) {
             if (isSectionTitle(rows)) {
-                String title = rows.decodeString(0).strip();
-                if (title.equalsIgnoreCase("[" + section + "]")) {
+                if (isTitleOf(rows, section)) {
                     return;
                 }
-                otherSections.add(title);
+                otherSections.add(rows.decodeString(0).strip());
             }
         }
         throw new MalformedRecordException(
                 "the file has no section [%s]; its sections are %.500s"
                         .formatted(section, otherSections));
+    }
+
+    /** Throws if the current row, a title, or a later one starts {@code section} again. */
+    private static void rejectRepeatedSection(CsvRows rows, String section) throws IOException {
+        do {
+            if (isSectionTitle(rows) && isTitleOf(rows, section)) {
+                throw rows.createRowException(
+                        "the file has a second section [%s]; save each sample sheet as its own file"
+                                .formatted(section));
+            }
+        } while (rows.readRow());
+    }
+
+    private static boolean isTitleOf(CsvRows title, String section) {
+        return title.decodeString(0).strip().equalsIgnoreCase("[" + section + "]");
     }
 
     private static boolean isSectionTitle(CsvRows row) {
@@ -134,7 +156,15 @@ public final class CsvFormat<T> implements InputFormat<T> {
         CsvLayout layout = header.layout();
         int[] fieldIndexes = header.fieldIndexes().stream().mapToInt(Integer::intValue).toArray();
         boolean hasSections = options.section().isPresent();
-        while (rows.readRow() && !(hasSections && isSectionTitle(rows))) {
+        while (rows.readRow()) {
+            if (hasSections
+                    && isSectionTitle(rows)
+                    && (header.hasQuotedTitle()
+                            || !rows.containsQuote()
+                            || split.usesLegacyRules())) {
+                rejectRepeatedSection(rows, options.section().orElseThrow());
+                return;
+            }
             CsvBoundaries.checkLongRow(rows, layout);
             if (layout.skipsRow(rows)) {
                 continue;

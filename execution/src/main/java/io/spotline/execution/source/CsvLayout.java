@@ -8,10 +8,13 @@ import io.spotline.api.MalformedRecordException;
  *
  * @param columnCount from the header or, without one, from the record type
  */
-record CsvLayout(CsvOptions options, int columnCount) {
+record CsvLayout(CsvOptions options, int columnCount, boolean usesLegacyRules) {
     boolean skipsRow(CsvRows row) {
+        // In a table of one column, only quotes distinguish an empty value from a blank line.
         return (row.countFilledFields() == 0
-                        && (skipsEmptyRows() || (row.getFieldCount() == 1 && !row.containsQuote())))
+                        && ((skipsEmptyRows() && (columnCount > 1 || usesLegacyRules))
+                                || (!row.containsQuote()
+                                        && (skipsEmptyRows() || row.getFieldCount() == 1))))
                 || (row.getFieldCount() != columnCount && row.isBlank());
     }
 

@@ -40,10 +40,15 @@ final class FieldParsers {
 
     static float parseFloat(Fields fields, int index) {
         double value = fields.parseDouble(index);
-        // Narrowing a finite double would round twice.
-        return Double.isFinite(value)
-                ? Float.parseFloat(fields.decodeString(index).strip())
-                : (float) value;
+        if (!Double.isFinite(value)) {
+            return (float) value;
+        }
+        // Narrowing the double would round twice.
+        float narrowValue = Float.parseFloat(fields.decodeString(index).strip());
+        if (Float.isInfinite(narrowValue)) {
+            throw fields.createException(index, "a number in the range of float; use double");
+        }
+        return narrowValue;
     }
 
     static boolean parseBoolean(Fields fields, int index) {

@@ -129,7 +129,7 @@ final class GzipContent extends SplitInputStream {
         if (!input.hasRemaining()) {
             if (needsBgzfEndBlock) {
                 throw new MalformedRecordException(
-                        "the file is truncated: it lacks the BGZF end-of-file block");
+                        "the file is truncated: it lacks the BGZF end-of-file block. If its writer omits that block, as bcl2fastq does, and the file is complete, recompress it: gzip -dc FILE | bgzip > NEW_FILE");
             }
             return false;
         }

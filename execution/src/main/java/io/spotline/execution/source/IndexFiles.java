@@ -1,15 +1,42 @@
 package io.spotline.execution.source;
 
+import io.spotline.storage.ObjectInfo;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Recognizes the indexes and checksums that tools write beside a data file. */
-final class IndexFiles {
+public final class IndexFiles {
     private static final Set<String> EXTENSIONS =
             Set.of(
-                    "bai", "csi", "tbi", "crai", "pbi", "sbi", "fai", "gzi", "idx", "amb", "ann",
-                    "bwt", "pac", "sa", "md5", "sha1", "sha256");
+                    "bai",
+                    "csi",
+                    "tbi",
+                    "crai",
+                    "pbi",
+                    "sbi",
+                    "splitting-bai",
+                    "fai",
+                    "gzi",
+                    "idx",
+                    "amb",
+                    "ann",
+                    "bwt",
+                    "pac",
+                    "sa",
+                    "md5",
+                    "sha1",
+                    "sha256");
 
     private IndexFiles() {}
+
+    /** Returns those {@code objects} that are no index or checksum of another. */
+    public static List<ObjectInfo> removeIndexFiles(List<ObjectInfo> objects) {
+        Set<String> uris = objects.stream().map(ObjectInfo::logicalUri).collect(Collectors.toSet());
+        return objects.stream()
+                .filter(object -> !isIndexOfInput(object.logicalUri(), uris))
+                .toList();
+    }
 
     /** Returns whether {@code uri} names an index or checksum of one of {@code inputUris}. */
     static boolean isIndexOfInput(String uri, Set<String> inputUris) {

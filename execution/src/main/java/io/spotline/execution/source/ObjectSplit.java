@@ -6,6 +6,7 @@ import io.spotline.api.SplitInputStream;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +17,27 @@ record ObjectSplit(
         @Nullable InputSplit firstObject,
         TrackingOpener opener,
         long memoryBudgetBytes,
-        @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler)
+        @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
+        List<InputSplit> laterObjects,
+        boolean usesLegacyRules)
         implements FileSplit {
     ObjectSplit(
             InputSplit split,
             @Nullable InputSplit firstObject,
             TrackingOpener opener,
             long memoryBudgetBytes) {
-        this(split, firstObject, opener, memoryBudgetBytes, null);
+        this(split, firstObject, opener, memoryBudgetBytes, null, List.of(), false);
+    }
+
+    ObjectSplit withLegacyRules() {
+        return new ObjectSplit(
+                split, firstObject, opener, memoryBudgetBytes, rejectHandler, laterObjects, true);
+    }
+
+    /** Returns another range of the same object, whose bad records fail the task. */
+    private ObjectSplit withRange(InputSplit range) {
+        return new ObjectSplit(
+                range, firstObject, opener, memoryBudgetBytes, null, List.of(), usesLegacyRules);
     }
 
     @Override
@@ -61,7 +75,7 @@ record ObjectSplit(
 
     @Override
     public FileSplit getWholeFile() {
-        return new ObjectSplit(extendToWholeObject(split), firstObject, opener, memoryBudgetBytes);
+        return withRange(extendToWholeObject(split));
     }
 
     @Override
@@ -73,6 +87,22 @@ record ObjectSplit(
         return Optional.of(new ObjectSplit(firstObject, null, opener, /* memoryBudgetBytes= */ 0));
     }
 
+    @Override
+    public List<FileSplit> listLaterFiles() {
+        if (!isFirst() || firstObject == null || findFirstFile().isPresent()) {
+            return List.of();
+        }
+        return laterObjects.stream()
+                .<FileSplit>map(
+                        object ->
+                                new ObjectSplit(
+                                        extendToWholeObject(object),
+                                        null,
+                                        opener,
+                                        /* memoryBudgetBytes= */ 0))
+                .toList();
+    }
+
     /**
      * Returns the split of up to {@code byteCount} stored bytes that ends where this one starts.
      */
@@ -82,7 +112,7 @@ record ObjectSplit(
                         .setStartOffset(Math.max(0, split.getStartOffset() - byteCount))
                         .setEndOffset(split.getStartOffset())
                         .build();
-        return new ObjectSplit(preceding, firstObject, opener, memoryBudgetBytes);
+        return withRange(preceding);
     }
 
     static InputSplit extendToWholeObject(InputSplit split) {

@@ -22,8 +22,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The headers of many files as one compressed value. Most of their lines are usually the same. */
 public final class PinnedHeaders {
@@ -36,14 +34,13 @@ public final class PinnedHeaders {
     public static ByteString encodeHeaders(
             ObjectStore store, List<ObjectInfo> objects, HeaderFormat<?> format)
             throws IOException {
-        Set<String> uris = objects.stream().map(ObjectInfo::logicalUri).collect(Collectors.toSet());
         ByteString.Output content = ByteString.newOutput();
         try (var output =
                 new DataOutputStream(
                         new BufferedOutputStream(
                                 new ZstdOutputStreamNoFinalizer(content).setLong(WINDOW_LOG)))) {
-            for (ObjectInfo object : objects) {
-                if (object.length() > 0 && !IndexFiles.isIndexOfInput(object.logicalUri(), uris)) {
+            for (ObjectInfo object : IndexFiles.removeIndexFiles(objects)) {
+                if (object.length() > 0) {
                     List<String> lines = readHeader(store, object, format);
                     output.writeInt(lines.size());
                     writeText(output, object.logicalUri());

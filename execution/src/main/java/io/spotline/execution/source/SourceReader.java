@@ -10,6 +10,7 @@ import io.spotline.protocol.message.PinnedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,21 @@ public final class SourceReader {
             @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
             Emitter<T> output)
             throws IOException {
+        readSplit(split, firstObject, List.of(), format, environment, rejectHandler, output);
+    }
+
+    /**
+     * Reads a split of a source whose non-empty objects after the first are {@code laterObjects}.
+     */
+    public static <T> void readSplit(
+            InputSplit split,
+            @Nullable InputSplit firstObject,
+            List<InputSplit> laterObjects,
+            InputFormat<T> format,
+            TaskEnvironment environment,
+            @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
+            Emitter<T> output)
+            throws IOException {
         long memoryBudgetBytes = environment.getMemoryBudgetBytes();
         readRecords(
                 new ObjectSplit(
@@ -51,7 +67,9 @@ public final class SourceReader {
                         firstObject,
                         new TrackingOpener(environment::openSource),
                         memoryBudgetBytes,
-                        rejectHandler),
+                        rejectHandler,
+                        laterObjects,
+                        /* usesLegacyRules= */ false),
                 format,
                 output);
     }
@@ -90,15 +108,24 @@ public final class SourceReader {
                                 Objects.requireNonNull(contentsByUri.get(split.getUri()))
                                         .substring((int) offset)
                                         .newInput());
-        InputSplit firstObject = null;
-        for (PinnedFile file : files) {
-            contentsByUri.put(file.getUri(), file.getContent());
-            InputSplit split = createWholeSplit(file.getUri(), file.getContent().size());
-            if (firstObject == null && split.getObjectLength() > 0) {
-                firstObject = split;
-            }
+        files.forEach(file -> contentsByUri.put(file.getUri(), file.getContent()));
+        List<InputSplit> splits =
+                files.stream()
+                        .map(file -> createWholeSplit(file.getUri(), file.getContent().size()))
+                        .toList();
+        List<InputSplit> laterObjects = new ArrayList<>(splits);
+        laterObjects.removeIf(split -> split.getObjectLength() == 0);
+        InputSplit firstObject = laterObjects.isEmpty() ? null : laterObjects.removeFirst();
+        for (InputSplit split : splits) {
             readRecords(
-                    new ObjectSplit(split, firstObject, opener, /* memoryBudgetBytes= */ 0),
+                    new ObjectSplit(
+                            split,
+                            firstObject,
+                            opener,
+                            /* memoryBudgetBytes= */ 0,
+                            null,
+                            laterObjects,
+                            /* usesLegacyRules= */ false),
                     format,
                     output);
         }

@@ -9,6 +9,7 @@ import io.spotline.api.TabFields;
 import io.spotline.api.TsvOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -59,10 +60,13 @@ public final class TsvFormat<T> implements InputFormat<T> {
                     return;
                 }
                 fieldIndexes = parser.findFieldIndexes(columnNames);
+                rejectQuotedNames(columnNames, fieldIndexes);
             }
             TabFields fields = new TabFields(lines, options);
             // With a null marker, a row of only tabs is a record of empty strings or of nulls.
             boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty();
+            boolean hasQuotedEmptyRows =
+                    options.equals(TsvOptions.DEFAULT) && !split.usesLegacyRules();
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];
             while (true) {
@@ -78,6 +82,9 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 boolean hasOnlyTabs = lines.getLength() == fieldCount - 1;
                 if (skipsEmptyRows && hasOnlyTabs) {
                     continue;
+                }
+                if (hasQuotedEmptyRows) {
+                    fields.unquoteEmptyRow();
                 }
                 T record;
                 try {
@@ -159,11 +166,24 @@ public final class TsvFormat<T> implements InputFormat<T> {
             return List.of();
         }
         List<String> names = List.of(lines.decodeLine().split("\t", -1));
-        // Quoted names would match their components, and the values would keep their quotes.
-        if (names.stream().allMatch(name -> name.startsWith("\"") && name.endsWith("\""))) {
-            throw lines.createException(
-                    "the column names are quoted; read the file with readCsv(glob, type, '\\t')");
+        if (names.stream().anyMatch(name -> name.contains("\r"))) {
+            throw lines.createException("the header has a CR; end each line with LF or CRLF");
         }
         return names;
+    }
+
+    /**
+     * Quoted names match their components, but the values would keep their quotes. A spreadsheet
+     * quotes only where needed, and {@link #rejectQuotedFields} finds those values.
+     */
+    private static void rejectQuotedNames(List<String> names, int[] fieldIndexes) {
+        Predicate<String> isQuoted = name -> name.startsWith("\"") && name.endsWith("\"");
+        if (names.stream().allMatch(isQuoted)
+                || IntStream.of(fieldIndexes)
+                        .mapToObj(names::get)
+                        .anyMatch(isQuoted.and(name -> !isQuotedCell(name)))) {
+            throw new MalformedRecordException(
+                    "line 1: the column names are quoted; read the file with readCsv(glob, type, '\\t')");
+        }
     }
 }

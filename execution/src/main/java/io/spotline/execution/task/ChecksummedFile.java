@@ -6,6 +6,8 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -94,6 +96,14 @@ public final class ChecksummedFile {
         }
     }
 
+    /** Like {@link #verifyLink}, through a descriptor of the file, which stays open. */
+    public void verifyChannel(FileChannel channel) throws IOException {
+        VerifyingStream input =
+                new VerifyingStream(
+                        path, channel.size(), Channels.newInputStream(channel.position(0)));
+        while (input.readBlock()) {}
+    }
+
     private final class VerifyingStream extends InputStream {
         private final Path file;
         private final InputStream input;
@@ -103,14 +113,18 @@ public final class ChecksummedFile {
         private int blockOffset;
 
         VerifyingStream(Path file) throws IOException {
-            long actualLength = Files.size(file);
+            this(file, Files.size(file), Files.newInputStream(file));
+        }
+
+        VerifyingStream(Path file, long actualLength, InputStream input) throws IOException {
             if (actualLength != length) {
+                input.close();
                 throw new IOException(
                         "%s is damaged: length=%d, expected %d"
                                 .formatted(file, actualLength, length));
             }
             this.file = file;
-            this.input = Files.newInputStream(file);
+            this.input = input;
         }
 
         /** Returns false at the end of the file. */

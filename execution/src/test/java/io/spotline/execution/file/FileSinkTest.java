@@ -12,6 +12,7 @@ import io.spotline.api.OutputOptions;
 import io.spotline.api.OutputOptions.Compression;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.local.LocalRunner;
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.storage.KeyNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,6 +148,30 @@ class FileSinkTest {
                                 Files.readAllBytes(directory.resolve("data/data.bin")),
                                 expected.toByteArray()))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void boundsInputOfAssembler() throws Exception {
+        int taskCount = 100;
+        int sectionBytes = 700_000;
+        List<LocalRunner.StageResult> stages =
+                runJob(
+                        pipeline ->
+                                createDataset(
+                                                pipeline,
+                                                Integer.class,
+                                                Collections.nCopies(taskCount, sectionBytes),
+                                                taskCount)
+                                        .toFile("data")
+                                        .writeBytes(".bin", FileSinkTest::generateBytes));
+
+        assertThat(directory.resolve("data/data.bin")).hasSize((long) taskCount * sectionBytes);
+        assertThat(
+                        stages.stream()
+                                .flatMap(stage -> stage.partitions().stream())
+                                .mapToLong(PartitionInfo::getRawBytes)
+                                .sum())
+                .isLessThan(64L << 20);
     }
 
     @Test

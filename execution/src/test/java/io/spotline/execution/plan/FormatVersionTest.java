@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Command;
+import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.JobJars;
@@ -46,10 +47,62 @@ class FormatVersionTest {
         }
     }
 
+    /** Counts the records that each correction of release 0.4.0 adds. */
+    public static final class CorrectedRecordsJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            String sheet = pipeline.getArgument("sheet");
+            int loadedCount = pipeline.loadCsv(sheet, Sample.class, ',').size();
+            Dataset<String> replacedFiles =
+                    pipeline.range(1)
+                            .keyByLong(number -> number)
+                            .pipeByKey(
+                                    Command.create("sed", "-i", "s/0/1/", "replaced"),
+                                    String.class,
+                                    (_, numbers, call, output) -> {
+                                        call.writeLines("replaced", numbers, String::valueOf);
+                                        call.runCommand();
+                                        call.listOutputFiles().forEach(output::emit);
+                                    });
+            pipeline.readCsv(sheet, Sample.class, ',')
+                    .map(String.class, _ -> "read")
+                    .union(
+                            pipeline.range(1)
+                                    .filter(_ -> loadedCount > 0)
+                                    .map(String.class, _ -> "loaded"))
+                    .union(replacedFiles)
+                    .union(pipeline.range(1).pipe(Command.create("cat"), _ -> "\uFEFFpiped"))
+                    .writeTsv("out");
+        }
+    }
+
+    public static final class HeaderlessSheetJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.readTsv(pipeline.getArgument("sheet"), Sample.class).writeTsv("out");
+        }
+    }
+
+    @Test
+    void keepsRecordsOfRelease030() throws Exception {
+        Path sheet = Files.writeString(directory.resolve("sheet"), "tissue\n\"\"\n");
+        Map<String, String> arguments = Map.of("sheet", sheet.toString());
+
+        assertThat(runJob(CorrectedRecordsJob.class, arguments, FormatVersion.V2))
+                .containsExactlyInAnyOrder("read", "loaded", "replaced", "\uFEFFpiped");
+        assertThat(runJob(CorrectedRecordsJob.class, arguments, FormatVersion.V1))
+                .containsExactly("piped");
+        Files.writeString(sheet, "\"liver, left\"\n");
+        assertThat(runJob(HeaderlessSheetJob.class, arguments, FormatVersion.V1))
+                .containsExactly("\"liver, left\"");
+    }
+
     @Test
     void runsCommandsOfEarlierReleaseInAsciiLocale() throws Exception {
-        assertThat(runJob(CharacterCountJob.class, Map.of(), false)).containsExactly("6");
-        assertThat(runJob(CharacterCountJob.class, Map.of(), true)).containsExactly("7");
+        assertThat(runJob(CharacterCountJob.class, Map.of(), FormatVersion.V2))
+                .containsExactly("6");
+        assertThat(runJob(CharacterCountJob.class, Map.of(), FormatVersion.V0))
+                .containsExactly("7");
     }
 
     @Test
@@ -71,19 +124,20 @@ class FormatVersionTest {
         Path sheet = Files.writeString(directory.resolve("sheet"), "tissue\n\"liver, left\"\n");
         Map<String, String> arguments = Map.of("sheet", sheet.toString());
 
-        assertThatThrownBy(() -> runJob(SheetJob.class, arguments, false))
+        assertThatThrownBy(() -> runJob(SheetJob.class, arguments, FormatVersion.V2))
                 .hasMessageContaining("spreadsheet's quotes");
-        assertThat(runJob(SheetJob.class, arguments, true)).containsExactly("\"liver, left\"");
+        assertThat(runJob(SheetJob.class, arguments, FormatVersion.V0))
+                .containsExactly("\"liver, left\"");
     }
 
     private List<String> runJob(
-            Class<?> jobClass, Map<String, String> arguments, boolean isEarlierRelease)
+            Class<?> jobClass, Map<String, String> arguments, FormatVersion version)
             throws Exception {
         Path jar = JobJars.createJar(directory, FormatVersionTest.class);
         JobStart.Builder start = JobJars.createJobStart(jar, jobClass, arguments).toBuilder();
-        if (isEarlierRelease) {
+        if (version.usesLegacyRules()) {
             start.getGraphBuilder()
-                    .clearFormatVersion()
+                    .setFormatVersion(version.number)
                     .getCapturedStateBuilder()
                     .setReleaseName("0.1.0");
         }

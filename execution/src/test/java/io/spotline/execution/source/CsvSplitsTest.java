@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvSplitsTest {
     private record Pair(String a, String b) {}
@@ -119,6 +120,13 @@ class CsvSplitsTest {
         assertThatThrownBy(() -> object.readRecords(FORMAT, 50_021))
                 .hasMessageContaining("withoutSplitting");
         assertThat(object.readRecords(FORMAT)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("A split cannot tell 128 KiB of quoted lines from rows")
+    void splitsLongValueThatResemblesRows() throws IOException {
+        String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
+        assertSplitsMatchFastCsv("a,b\nx,\"" + table + "3,4\"\n", 50_021);
     }
 
     @ParameterizedTest

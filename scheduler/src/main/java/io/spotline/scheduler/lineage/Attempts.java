@@ -2,11 +2,11 @@ package io.spotline.scheduler.lineage;
 
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.SideOutputs;
+import io.spotline.protocol.SourceSplits;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SideOutput;
-import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.Attempt;
@@ -74,11 +74,7 @@ public final class Attempts {
                         .addAllInputs(stage.inputEdges.computeRanges(task))
                         .setPriority((stage.isCompleted() ? REBUILD_PRIORITY : 0) - stage.depth);
         if (stage.plan.hasSource()) {
-            spec.addAllSplits(stage.plan.getSource().getTasks(task.index).getSplitsList());
-            SourceTask firstTask = stage.plan.getSource().getTasks(0);
-            if (firstTask.hasFirstObject()) {
-                spec.setFirstObject(firstTask.getFirstObject());
-            }
+            SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);
         }
         spec.setPublishesRuns(attempt.publishesRuns)
                 .setPositionCount(task.getPositionCount())

@@ -1,0 +1,378 @@
+package io.spotline.examples;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.api.Command;
+import io.spotline.api.Dataset;
+import io.spotline.api.InputFormat;
+import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
+import io.spotline.api.Pipeline;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.genomics.BamFormat;
+import io.spotline.genomics.BamOutput;
+import io.spotline.genomics.SamFormat;
+import io.spotline.genomics.SamHeader;
+import io.spotline.genomics.SamRecord;
+import io.spotline.genomics.VcfFormat;
+import io.spotline.genomics.VcfHeader;
+import io.spotline.genomics.VcfOutput;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Jobs give exactly their input's records, or fail and name the cause. */
+class ExactRecordsTest {
+    private static final String CONTIG = "@SQ\tSN:c\tLN:9\n";
+    private static final String READ = "r\t0\tc\t1\t0\t1M\t*\t0\t0\tA\tI\n";
+    private static final String COLUMNS = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO";
+
+    record Cell(String text) {}
+
+    record Pair(String left, String right) {}
+
+    @TempDir Path directory;
+
+    @Test
+    void refusesConflictingLaterHeader() throws Exception {
+        assertRefused(
+                new SamFormat(),
+                "@RG\tID:1\tSM:normal\n" + READ + "@RG\tID:1\tSM:tumor\n" + READ,
+                "read group 1");
+        assertRefused(
+                new VcfFormat(), createVcf("c", 1) + createVcf("c", 2), "contig c has length 2");
+    }
+
+    @Test
+    void emitsLaterHeader() throws Exception {
+        String file = writeInput("a", CONTIG + READ + CONTIG + READ + "@RG\tID:2\n" + READ);
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.read(file, new SamFormat().includeHeader())
+                                                .map(
+                                                        String.class,
+                                                        item ->
+                                                                String.valueOf(item.header())
+                                                                        .strip())))
+                .containsExactly(CONTIG.strip(), "null", "null", "@RG\tID:2", "null");
+    }
+
+    @Test
+    void comparesContigThatFirstFileLacks() throws Exception {
+        writeInput("a.vcf", createVcf("c", 1));
+        writeInput("b.vcf", createVcf("d", 2));
+        writeInput("c.vcf", createVcf("d", 3));
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.read(
+                                                        directory + "/*.vcf", new VcfFormat())))
+                .hasMessageContainingAll("c.vcf: contig d has length 3, but 2", "b.vcf");
+    }
+
+    @Test
+    void refusesLatin1InHeadersAndTags() throws Exception {
+        assertRefused(new VcfFormat(), COLUMNS + "\tFORMAT\tMüller\n", "invalid UTF-8");
+        assertRefused(new SamFormat(), "@RG\tID:1\tSM:Müller\n", "invalid UTF-8");
+        String bam = readGzip(writeBam(CONTIG + "@CO\tfirst\n" + READ.strip() + "\tCO:Z:other"));
+        assertRefused(new BamFormat(), bam.replace("other", "öther"), "invalid UTF-8");
+        assertRefused(
+                new BamFormat().includeHeader(), bam.replace("first", "fürst"), "invalid UTF-8");
+    }
+
+    @Test
+    void namesEmptyVcfFile() throws Exception {
+        assertRefused(new VcfFormat(), "", "the file is empty");
+    }
+
+    @Test
+    void namesRemedyForMissingEndBlock() throws Exception {
+        String bam = Files.readString(writeBam(CONTIG + READ), ISO_8859_1);
+        int endBlockBytes = 28;
+        assertRefused(new BamFormat(), bam.substring(0, bam.length() - endBlockBytes), "| bgzip");
+    }
+
+    @Test
+    void keepsQualityNineOfSingleBase() throws Exception {
+        String bam = readGzip(writeBam(CONTIG + READ.replace('I', '*')));
+        assertThat(bam).endsWith("\377");
+        String expected = bam.substring(0, bam.length() - 1) + (char) 9;
+        String file = writeInput("a", expected);
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.read(file, new BamFormat())
+                                        .toFile("a")
+                                        .write(new BamOutput(SamHeader.parseHeader(CONTIG))));
+        assertThat(readGzip(output.resolve("a/a.bam"))).isEqualTo(expected);
+    }
+
+    @Test
+    void storesUracilAsThymine() throws Exception {
+        assertThat(readGzip(writeBam(CONTIG + READ.replace('A', 'U'))))
+                .isEqualTo(readGzip(writeBam(CONTIG + READ.replace('A', 'T'))));
+    }
+
+    @Test
+    void keepsRepeatedComment() throws Exception {
+        String comments = "@CO\tpassed\n".repeat(2);
+        assertThat(readGzip(writeBam(CONTIG + comments + READ))).contains(comments);
+    }
+
+    @Test
+    @ExpectedToFail("SamHeader moves contigs before read groups, unlike samtools sort")
+    void keepsOrderOfHeaderLines() throws Exception {
+        String header = "@RG\tID:1\n" + CONTIG;
+        assertThat(readGzip(writeBam(header + READ))).contains(header);
+    }
+
+    @Test
+    void writesPseudoBinFirstInCsi() throws Exception {
+        Path bam = writeBam("@SQ\tSN:c\tLN:600000000\n" + READ);
+        assertThat(readIndex(bam.resolveSibling("a.bam.csi")).getInt(24)).isEqualTo(299_594);
+    }
+
+    @Test
+    void indexesLengthOfReferenceBlock() throws Exception {
+        String file =
+                writeInput(
+                        "a",
+                        createVcf("c", 99_999).strip()
+                                + "\tFORMAT\tS\tT\nc\t16000\t.\tA\t<*>\t.\t.\t.\tGT:LEN\t0\t0:1000\n");
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.read(file, new VcfFormat())
+                                        .toFile("a")
+                                        .write(
+                                                new VcfOutput(
+                                                        VcfHeader.loadHeader(pipeline, file))));
+        // Bin 585 is the smallest that spans the first two windows.
+        assertThat(readIndex(output.resolve("a/a.vcf.gz.tbi")).getInt(42)).isEqualTo(585);
+    }
+
+    @Test
+    void skipsChecksumFileInLoad() throws Exception {
+        writeInput("a.txt", "S1");
+        writeInput("a.txt.md5", "checksum");
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.range(
+                                                pipeline.loadText(directory + "/a.*").size())))
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsQuotedEmptyCsvValue() throws Exception {
+        String file = writeInput("a", "text\na\n\"\"\n\nb\n");
+        assertThat(readRecords(pipeline -> pipeline.readCsv(file, Cell.class, ','))).hasSize(3);
+    }
+
+    @Test
+    void refusesSpreadsheetQuotesInTsv() throws Exception {
+        String file = writeInput("a", "\"liver, left lobe\"\n");
+        assertThatThrownBy(() -> readRecords(pipeline -> pipeline.readTsv(file, Cell.class)))
+                .hasMessageContaining("quotes");
+    }
+
+    @Test
+    void readsEveryRowOfOwnTsv() throws Exception {
+        assertThat(writeAndReadCells("a", "", " ")).containsExactly("a", "null", " ");
+        assertThatThrownBy(() -> writeAndReadCells("\"\""))
+                .hasMessageContaining("withLiteralQuotes");
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.range(1)
+                                        .map(Pair.class, _ -> new Pair("", ""))
+                                        .writeTsv(
+                                                "a",
+                                                OutputOptions.DEFAULT.withHeader("left\tright")));
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.readTsvWithHeader(
+                                                output + "/a/part-*", Pair.class)))
+                .containsExactly("Pair[left=null, right=null]");
+    }
+
+    @Test
+    @ExpectedToFail("Without a null marker, an empty field and a period both stand for null")
+    void readsEveryValueOfOwnTsv() throws Exception {
+        assertThat(writeAndReadCells("", ".")).containsExactly("", ".");
+    }
+
+    private List<String> writeAndReadCells(String... values) throws Exception {
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.range(values.length)
+                                        .map(
+                                                Cell.class,
+                                                index -> new Cell(values[index.intValue()]))
+                                        .writeTsv("a"));
+        return readRecords(
+                pipeline ->
+                        pipeline.readTsv(output + "/a/part-*", Cell.class)
+                                .map(String.class, cell -> String.valueOf(cell.text())));
+    }
+
+    @Test
+    void readsVcfWithFormatButNoSamples() throws Exception {
+        String site = "c\t1\t.\tA\tC\t.\t.\t.";
+        String file = writeInput("a", COLUMNS + "\tFORMAT\n" + site + "\n" + site + "\tGT\n");
+        assertThat(readRecords(pipeline -> pipeline.read(file, new VcfFormat()))).hasSize(2);
+    }
+
+    @Test
+    void keepsLeadingByteOrderMarkInPipe() throws Exception {
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.range(1)
+                                                .pipe(Command.create("cat"), _ -> "\uFEFFa")))
+                .containsExactly("\uFEFFa");
+    }
+
+    @Test
+    void refusesTrailingCarriageReturnInPipe() {
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.range(1)
+                                                        .pipe(Command.create("cat"), _ -> "a\r")))
+                .hasMessageContaining("ends with CR");
+    }
+
+    @Test
+    void listsFileThatReplacedInput() throws Exception {
+        assertThat(listCommandOutputs(Command.create("sed", "-i", "s/0/1/", "a")))
+                .containsExactly("a");
+    }
+
+    @Test
+    void letsGzipCompressInput() throws Exception {
+        assertThat(listCommandOutputs(Command.create("gzip", "a"))).containsExactly("a.gz");
+    }
+
+    @Test
+    void reusesHeadersOfManyKeys() throws Exception {
+        int keyCount = 1025;
+        int recordCount = 20 * keyCount;
+        String file = writeInput("a", READ.repeat(20));
+        AtomicInteger headerCount = new AtomicInteger();
+        runJob(
+                pipeline ->
+                        pipeline.read(file, new SamFormat())
+                                .flatMap(
+                                        SamRecord.class,
+                                        (read, output) -> {
+                                            for (int key = 0; key < keyCount; key++) {
+                                                output.emit(read.withTags("XK:i:" + key));
+                                            }
+                                        })
+                                .toFilePerKey("a", read -> read.tags().substring("XK:i:".length()))
+                                .write(
+                                        new BamOutput(
+                                                _ -> {
+                                                    headerCount.incrementAndGet();
+                                                    return SamHeader.parseHeader(CONTIG);
+                                                })));
+        assertThat(headerCount).hasValueLessThan(recordCount);
+    }
+
+    private List<String> listCommandOutputs(Command command) throws Exception {
+        return readRecords(
+                pipeline ->
+                        pipeline.range(1)
+                                .keyByLong(number -> number)
+                                .pipeByKey(
+                                        command,
+                                        String.class,
+                                        (_, numbers, call, output) -> {
+                                            call.writeLines("a", numbers, String::valueOf);
+                                            call.runCommand();
+                                            call.listOutputFiles().forEach(output::emit);
+                                        }));
+    }
+
+    private static String createVcf(String contig, int length) {
+        return "##contig=<ID=" + contig + ",length=" + length + ">\n" + COLUMNS + "\n";
+    }
+
+    private Path writeBam(String sam) throws Exception {
+        String file = writeInput("a.sam", sam);
+        return runJob(
+                        pipeline ->
+                                pipeline.read(file, new SamFormat())
+                                        .toFile("a")
+                                        .write(
+                                                new BamOutput(
+                                                        SamHeader.loadHeader(
+                                                                pipeline, file, new SamFormat()))))
+                .resolve("a/a.bam");
+    }
+
+    private static ByteBuffer readIndex(Path file) throws IOException {
+        return ByteBuffer.wrap(readGzip(file).getBytes(ISO_8859_1)).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static String readGzip(Path file) throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+            return new String(input.readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    private String writeInput(String name, String content) throws IOException {
+        return Files.writeString(directory.resolve(name), content, ISO_8859_1).toString();
+    }
+
+    private void assertRefused(InputFormat<?> format, String content, String expectedMessage)
+            throws IOException {
+        String file = writeInput("refused", content);
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.read(file, format)
+                                                        .map(String.class, _ -> "record")))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private Path runJob(Job job) throws Exception {
+        Path output = Files.createTempDirectory(directory, "run").resolve("output");
+        LocalRunner.runJob(job, Map.of(), output);
+        return output;
+    }
+
+    private List<String> readRecords(Function<Pipeline, Dataset<?>> read) throws Exception {
+        Path output =
+                runJob(pipeline -> read.apply(pipeline).writeText("records", String::valueOf));
+        List<String> records = new ArrayList<>();
+        try (Stream<Path> parts = Files.list(output.resolve("records"))) {
+            for (Path part : parts.sorted().toList()) {
+                records.addAll(Files.readAllLines(part));
+            }
+        }
+        return records;
+    }
+}

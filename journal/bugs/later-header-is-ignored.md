@@ -1,0 +1,8 @@
+# A command's second SAM header is ignored
+
+- Found by: an independent tester (a model) of formats.
+- Symptom: Two files with `@RG ID:1` went through one process, and the tumor reads belonged to the normal sample.
+- Cause: The SAM and VCF readers skipped later header lines unchecked, and `includeHeader` emitted only the first header.
+- Fix: `HeaderDefinitions` refuses a second meaning for a contig or read group, and `includeHeader` emits a later header with new lines. A split cannot see the headers of other splits, so it accepts only the first header's definitions.
+- Cost: A concatenated file whose later header adds a contig or read group is refused once it is split. With `includeHeader`, each split reads the first header.
+- Test: `ExactRecordsTest.refusesConflictingLaterHeader`, `emitsLaterHeader`

@@ -1,0 +1,8 @@
+# A `""` row of a one-column CSV file is dropped
+
+- Found by: an independent tester (a model) of earlier leads.
+- Symptom: The row was missing.
+- Cause: It counted as a spreadsheet's empty row.
+- Fix: With one column, only a row without quotes is skipped.
+- Cost: None.
+- Test: `ExactRecordsTest.keepsQuotedEmptyCsvValue`
