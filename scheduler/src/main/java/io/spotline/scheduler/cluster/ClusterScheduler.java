@@ -408,7 +408,7 @@ public final class ClusterScheduler implements Scheduler {
                 components.stalls.updateStallReason(job);
             }
             components.progress.proposeRecords(job, components.divisions::promoteRuns);
-            if (!job.isEnding && !job.reuse.isAwaitingFiles) {
+            if (!job.isEnding && !job.reuse.isAwaitingFiles && job.awaitedJob == null) {
                 activeJobs.add(job);
                 if (hasEnoughWorkers) {
                     runningJobs.add(job);
@@ -427,7 +427,7 @@ public final class ClusterScheduler implements Scheduler {
         boolean hasBacklog = components.gapDispatcher.leaseGaps(runningJobs);
         long backlogPriority =
                 components.dispatcher.dispatchTasks(
-                        runningJobs, components.splitter.getWaitingPriority());
+                        runningJobs, components.splitter.getWaitingStages());
         components.splitter.requestSplits(
                 runningJobs, hasBacklog ? Long.MAX_VALUE : backlogPriority);
         components.speculator.launchDuplicates(
@@ -452,6 +452,7 @@ public final class ClusterScheduler implements Scheduler {
         components.ledger.updateWorkers();
         components.lineage.propagateChanges();
         components.reclaimer.evictPartitions();
+        components.diskArbiter.resolveDeadlock(jobsById.values());
         if (nowMicros >= nextRetryMicros) {
             nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
             components.replicator.retryDeferredCopies();

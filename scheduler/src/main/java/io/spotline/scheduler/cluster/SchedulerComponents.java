@@ -30,6 +30,7 @@ import io.spotline.scheduler.policy.LayoutPolicy;
 import io.spotline.scheduler.policy.PiecePolicy;
 import io.spotline.scheduler.policy.ProtectionPlanner;
 import io.spotline.scheduler.policy.StoreCopyPolicy;
+import io.spotline.scheduler.progress.DiskArbiter;
 import io.spotline.scheduler.progress.DiskReclaimer;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.InventoryQueue;
@@ -85,6 +86,7 @@ final class SchedulerComponents {
     final RetainedJobs retainedJobs;
     final InventoryQueue inventories;
     final DiskReclaimer reclaimer;
+    final DiskArbiter diskArbiter;
     final ProtectionPlanner planner;
     final HealthMonitor health;
     final DeterminismVerifier verifier;
@@ -156,6 +158,8 @@ final class SchedulerComponents {
                         outbox);
         retainedJobs = new RetainedJobs(fleet, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
+        diskArbiter =
+                new DiskArbiter(fleet, outages, expectedWorkers, attempts, catalog, shards, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
         planner =
                 new ProtectionPlanner(

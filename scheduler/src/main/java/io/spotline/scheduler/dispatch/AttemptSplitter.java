@@ -19,7 +19,9 @@ import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -84,7 +86,7 @@ public final class AttemptSplitter {
     private final AttemptClassifier classifier;
     private final Outbox outbox;
     private long nextScanMicros;
-    private long waitingPriority = TaskDispatcher.NO_PRIORITY;
+    private final Set<StageRun> waitingStages = new LinkedHashSet<>();
     private CopyCostEstimator.CopyCost network;
 
     public AttemptSplitter(
@@ -105,11 +107,9 @@ public final class AttemptSplitter {
         network = copyCosts.estimateCost();
     }
 
-    /**
-     * Returns the highest priority of a job with a long attempt that waits for slots to divide it.
-     */
-    public long getWaitingPriority() {
-        return waitingPriority;
+    /** Returns the stages with a long attempt that waits for slots to divide it. */
+    public Set<StageRun> getWaitingStages() {
+        return waitingStages;
     }
 
     /**
@@ -121,7 +121,7 @@ public final class AttemptSplitter {
         if (nowMicros < nextScanMicros) {
             return;
         }
-        waitingPriority = TaskDispatcher.NO_PRIORITY;
+        waitingStages.clear();
         network = copyCosts.estimateCost();
         List<Candidate> rebuilds = new ArrayList<>();
         List<Candidate> firstRuns = new ArrayList<>();
@@ -190,8 +190,8 @@ public final class AttemptSplitter {
         long levelMicros = balanceAttempts(rebuilds, busyMicros);
         long firstRunMicros = balanceAttempts(firstRuns, busyMicros);
         if (busyMicros.length > 0 && busyMicros[0] > 0) {
-            rebuilds.forEach(this::updateWaitingPriority);
-            firstRuns.forEach(this::updateWaitingPriority);
+            rebuilds.forEach(this::updateWaitingStages);
+            firstRuns.forEach(this::updateWaitingStages);
         }
         firstRuns.forEach(
                 candidate ->
@@ -200,11 +200,10 @@ public final class AttemptSplitter {
         return Math.min(levelMicros, firstRunMicros);
     }
 
-    private void updateWaitingPriority(Candidate candidate) {
+    private void updateWaitingStages(Candidate candidate) {
         if (candidate.remainingMicros > MIN_WAITING_MICROS
                 && candidate.attempt.forecast.divisibleCount > 0) {
-            waitingPriority =
-                    Math.max(waitingPriority, candidate.attempt.task.stage.job.getPriority());
+            waitingStages.add(candidate.attempt.task.stage);
         }
     }
 
@@ -219,7 +218,7 @@ public final class AttemptSplitter {
             if (forecast.requestMicros != 0) {
                 if (nowMicros - forecast.requestMicros < RESERVATION_MICROS) {
                     requests.add(forecast);
-                    waitingPriority = Math.max(waitingPriority, stage.job.getPriority());
+                    waitingStages.add(stage);
                 }
                 continue;
             }

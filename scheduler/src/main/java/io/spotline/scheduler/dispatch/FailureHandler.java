@@ -74,6 +74,9 @@ public final class FailureHandler {
                 job.failuresByWorker.computeIfAbsent(worker, _ -> new WorkerFailures());
         workerFailures.lastMessage = failure.getMessage();
         workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
+        if (result.getExceedsDiskBudget()) {
+            job.fullDiskMicros = Math.min(job.fullDiskMicros, outbox.getNowMicros());
+        }
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);
             return;
@@ -181,6 +184,7 @@ public final class FailureHandler {
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
         job.lastResultMicros = outbox.getNowMicros();
+        job.fullDiskMicros = Long.MAX_VALUE;
         job.progressClock.recordProgress(job.lastResultMicros);
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =

@@ -8,6 +8,7 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class LeaseManager {
     private final FailureHandler failures;
     private final DeterminismVerifier verifier;
     private final Outbox outbox;
+    private Set<StageRun> reservingStages = Set.of();
 
     public LeaseManager(
             Fleet fleet,
@@ -50,6 +52,20 @@ public final class LeaseManager {
 
     /** Returns whether {@code worker} is eligible for all tasks of {@code stage} but retries. */
     boolean acceptsStage(WorkerState worker, StageRun stage) {
+        for (StageRun other : reservingStages) {
+            if (other.job.getPriority() > stage.job.getPriority() && suitsStage(worker, other)) {
+                return false;
+            }
+        }
+        return suitsStage(worker, stage);
+    }
+
+    /** Until the next call, the workers that suit {@code stages} accept no lower priority. */
+    void reserveWorkers(Set<StageRun> stages) {
+        reservingStages = stages;
+    }
+
+    private boolean suitsStage(WorkerState worker, StageRun stage) {
         return worker.acceptsTasks()
                 && worker.canLoadJob(stage.job)
                 && canFinishTask(worker, stage, outbox.getNowMicros())

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +61,11 @@ public final class TaskDispatcher {
     }
 
     /**
-     * Leases the tasks of the jobs that have {@code minPriority} or more. Returns the highest
-     * priority of a job with a task that could run and has no lease, or {@link #NO_PRIORITY}.
+     * Leases tasks, but none to a worker that suits one of {@code waitingStages} with a higher
+     * priority. Returns the highest priority of a job with a task that could run and has no lease,
+     * or {@link #NO_PRIORITY}.
      */
-    public long dispatchTasks(List<JobRun> jobs, long minPriority) {
+    public long dispatchTasks(List<JobRun> jobs, Set<StageRun> waitingStages) {
         long backlogPriority = NO_PRIORITY;
         PriorityQueue<JobCursor> cursors =
                 new PriorityQueue<>(
@@ -77,8 +79,9 @@ public final class TaskDispatcher {
             }
         }
         boolean isContended = cursors.size() > 1;
+        leases.reserveWorkers(waitingStages);
         for (JobCursor cursor; (cursor = cursors.poll()) != null; ) {
-            if (cursor.job.getPriority() >= minPriority && cursor.leaseNextTask(isContended)) {
+            if (cursor.leaseNextTask(isContended)) {
                 cursors.add(cursor);
             } else {
                 if (cursor.stage != null && cursor.blockedStageCount < MAX_BLOCKED_STAGES) {
@@ -89,6 +92,7 @@ public final class TaskDispatcher {
                 }
             }
         }
+        leases.reserveWorkers(Set.of());
         if (fleet.hasHeavyLoad()) {
             jobs.forEach(this::leaseRebuildsBesideCommands);
         }

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.report;
 
+import io.spotline.protocol.Identifiers;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
@@ -62,6 +63,10 @@ public final class StallDetector {
     private String describeShortage(JobRun job) {
         if (outages.affectsJob(job)) {
             return outages.describeOutage(job);
+        }
+        if (job.awaitedJob != null) {
+            return "the disks are too small for this job beside job "
+                    + Identifiers.formatId(job.awaitedJob.id);
         }
         return job.reuse.stallReason.isEmpty()
                 ? CapacityCheck.findStallReason(job, fleet)

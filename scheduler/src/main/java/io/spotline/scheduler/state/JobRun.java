@@ -138,6 +138,12 @@ public final class JobRun {
     /** When an attempt last succeeded. */
     public long lastResultMicros;
 
+    /** When an attempt first exceeded a disk budget after {@link #lastResultMicros}. */
+    public long fullDiskMicros = Long.MAX_VALUE;
+
+    /** The job to which this one has left the disks. Until its end, no work is started. */
+    public @Nullable JobRun awaitedJob;
+
     public JobRun(long id, JobSubmitted submission, long submittedMicros) {
         this.id = id;
         this.submission = submission;

@@ -3,18 +3,23 @@ package io.spotline.scheduler.cluster;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_WORKER;
 import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static io.spotline.scheduler.cluster.ScriptedCluster.JOB_ID;
 import static io.spotline.scheduler.cluster.ScriptedCluster.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.PolicyKind;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +106,32 @@ class FailureRuleTest {
         cluster.failEveryLease(createDiskFailure(1000), 600);
 
         assertStalled("diskBudgetBytes");
+    }
+
+    @Test
+    void runsTwoJobsInTurnWhoseDataFillsTheDiskTogether() {
+        addWorker(1, BUDGET_BYTES);
+        cluster.submitChain(8, 2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        startJob(0, 1);
+        cluster.finishStagesBefore(1);
+
+        for (int second = 0; second < 120 && cluster.deletedKeys.isEmpty(); second++) {
+            List.copyOf(cluster.leases)
+                    .forEach(lease -> cluster.failTask(lease, createDiskFailure(1000)));
+            cluster.advanceTime(1_000_000);
+        }
+        cluster.advanceTime(10_000_000);
+
+        assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsExactly(JOB_ID);
+        assertStalled("the disks are too small for this job beside job");
+        assertThat(cluster.finishTask(1).task().getKey().getJobId()).isEqualTo(8);
+        assertThat(cluster.leases).isEmpty();
+        cluster.commitRecord(
+                MetadataRecord.newBuilder().setJobId(8).setJobEnded(JobReport.newBuilder()));
+        cluster.advanceTime(1_000_000);
+        cluster.finishStagesBefore(2);
+        assertThat(cluster.records)
+                .anyMatch(record -> record.hasCommitDecided() && record.getJobId() == JOB_ID);
     }
 
     @Test

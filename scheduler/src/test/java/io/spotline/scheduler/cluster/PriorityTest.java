@@ -3,6 +3,7 @@ package io.spotline.scheduler.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.WorkerEvent;
@@ -33,6 +34,21 @@ class PriorityTest {
                 .toList();
     }
 
+    private void reportLongDivisibleTask(Lease longTask) {
+        cluster.startTask(longTask);
+
+        cluster.reportEvent(
+                longTask.workerId(),
+                WorkerEvent.newBuilder()
+                        .setProgress(
+                                AttemptProgress.newBuilder()
+                                        .setAttemptId(longTask.task().getAttemptId())
+                                        .setRemainingMicros(60_000_000)
+                                        .setPositionCount(1000)
+                                        .setDivisibleCount(900)));
+        cluster.advanceTime(300_000);
+    }
+
     @Test
     void leasesAllTasksOfTheHigherPriorityFirst() {
         cluster.submitChain(HIGH_JOB_ID, 1, 10, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
@@ -51,23 +67,26 @@ class PriorityTest {
     }
 
     @Test
+    void leavesTheWorkersThatAreTooSmallForAWaitingCommandToTheLowerPriority() {
+        cluster.addWorker(2, 4);
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        cluster.submitChain(HIGH_JOB_ID, 1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        listLeases(LOW_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
+        reportLongDivisibleTask(listLeases(HIGH_JOB_ID).getFirst());
+
+        listLeases(LOW_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
+
+        assertThat(listLeases(LOW_JOB_ID)).map(Lease::workerId).containsOnly(1L);
+    }
+
+    @Test
     void dividesALongTaskOfTheHigherPriorityDespiteTheOtherJobsBacklog() {
         cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
         cluster.submitChain(HIGH_JOB_ID, 1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
         cluster.finishTask(cluster.leases.getFirst(), 1);
         Lease longTask = listLeases(HIGH_JOB_ID).getFirst();
-        cluster.startTask(longTask);
-
-        cluster.reportEvent(
-                1,
-                WorkerEvent.newBuilder()
-                        .setProgress(
-                                AttemptProgress.newBuilder()
-                                        .setAttemptId(longTask.task().getAttemptId())
-                                        .setRemainingMicros(60_000_000)
-                                        .setPositionCount(1000)
-                                        .setDivisibleCount(900)));
-        cluster.advanceTime(300_000);
+        reportLongDivisibleTask(longTask);
 
         listLeases(LOW_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
         cluster.advanceTime(300_000);
