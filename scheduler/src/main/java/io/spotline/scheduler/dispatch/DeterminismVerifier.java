@@ -146,6 +146,17 @@ public final class DeterminismVerifier {
         }
     }
 
+    /**
+     * Returns whether a file of {@code partition} in a registration may come from a single
+     * execution. Its task must then run twice, as the leader does not know the file's history.
+     */
+    public boolean isUnverified(Partition partition) {
+        return partition.hasResult
+                ? isAwaitingRebuild(partition)
+                : hasFirstRun(partition.task)
+                        || partition.stage.job.submission.getDefinition().getVerifyDeterminism();
+    }
+
     /** Returns whether a copy of {@code partition} would cancel the rebuild that verifies it. */
     public boolean isAwaitingRebuild(Partition partition) {
         return partition.hasResult && !partition.isAvailable() && hasFirstRun(partition.task);

@@ -120,6 +120,10 @@ public final class WorkerEvents {
                 divisions.acceptPiece(partition.task, info, worker);
                 continue;
             }
+            if (verifier.isUnverified(partition)) {
+                outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+                continue;
+            }
             catalog.acceptPartition(partition, info, worker);
             if (info.getObjectId() != 0
                     && !partition.stage.isSink()

@@ -4,6 +4,8 @@ import static io.spotline.protocol.message.FailureKind.FAILURE_KIND_TASK;
 import static io.spotline.protocol.message.InputKind.INPUT_KIND_NARROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.List;
@@ -29,6 +31,25 @@ class VerificationTest {
         }
 
         assertThat(cluster.isCommitDecided()).isTrue();
+    }
+
+    @Test
+    void deletesAnUnverifiedResultInARegistration() {
+        cluster.verifiesDeterminism = true;
+        startJob(1, 1);
+        PartitionKey key = cluster.leases.element().task().getKey();
+        cluster.replaceLeader();
+
+        cluster.registerWorker(
+                cluster.createRegistration(1, 1)
+                        .addJobIds(ScriptedCluster.JOB_ID)
+                        .addPartitions(PartitionInfo.newBuilder().setKey(key).setDigest(1)));
+        cluster.advanceTime(100 * ScriptedCluster.GRACE_MICROS);
+
+        assertThat(cluster.deletedKeys).containsExactly(key);
+        cluster.finishTask(1);
+        cluster.finishTask(2);
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("nondeterministic");
     }
 
     @Test
