@@ -3,6 +3,7 @@ package io.spotline.execution;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.spotline.api.Job;
+import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.jvm.EngineLibraries;
 import io.spotline.execution.jvm.JvmWideCalls;
 import io.spotline.execution.jvm.ReflectionGuard;
@@ -42,6 +43,7 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
     private final CodeSource codeSource;
     private final Consumer<String> jvmWideCallListener;
     private volatile boolean mayChangeJvm;
+    private volatile boolean announcesParallelStreams;
 
     /**
      * Throws for an unreadable jar, which the superclass would report as a missing class.
@@ -56,6 +58,11 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
         this.jvmWideCallListener = jvmWideCallListener;
         codeSource = new CodeSource(getURLs()[0], (CodeSigner[]) null);
         jar = new JobJar(jarFile);
+    }
+
+    /** Makes a parallel stream count as a JVM-wide call; see {@link CommonPoolSize}. */
+    void announceParallelStreams() {
+        announcesParallelStreams = true;
     }
 
     @Override
@@ -77,6 +84,11 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
         byte[] original = jar.readEntry(entry);
         JvmWideCalls.findCall(original)
                 .ifPresent(call -> announceJvmWideCall(name + " refers to " + call));
+        if (announcesParallelStreams && CommonPoolSize.mayUseParallelStream(original)) {
+            announceJvmWideCall(
+                    name
+                            + " may use a parallel stream, and the job is from a release before 0.3.0");
+        }
         byte[] classFile = mayChangeJvm ? original : guardReflection(name, original);
         if (JAR_PATH_GETTERS.stream().anyMatch(new String(classFile, ISO_8859_1)::contains)) {
             jar.requireFileChecks();

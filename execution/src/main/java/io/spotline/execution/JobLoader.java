@@ -1,6 +1,7 @@
 package io.spotline.execution;
 
 import io.spotline.api.Job;
+import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.plan.DefinitionContext;
 import io.spotline.execution.plan.PlannedJob;
@@ -82,6 +83,10 @@ public final class JobLoader {
             classLoader = new JobClassLoader(jar, jvmWideCallListener);
         } catch (IOException exception) {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
+        }
+        if (context instanceof DefinitionContext.Worker(JobStart start)
+                && CommonPoolSize.needsJdkDefault(start)) {
+            classLoader.announceParallelStreams();
         }
         try {
             return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);

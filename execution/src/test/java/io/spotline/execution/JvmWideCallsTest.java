@@ -4,15 +4,19 @@ import static java.lang.invoke.MethodType.methodType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.protocol.message.JobStart;
 import java.beans.Statement;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +146,34 @@ class JvmWideCallsTest {
     @Test
     void announcesNoOtherReflection() throws Exception {
         assertThat(callInJob("HarmlessReflection")).isEqualTo("aappend()Locale");
+    }
+
+    public static final class ParallelSum implements Callable<Object> {
+        @Override
+        public Object call() {
+            return DoubleStream.of(1, 2).parallel().sum();
+        }
+    }
+
+    @Test
+    void announcesAParallelStreamOnlyInAJobOfAnEarlierRelease() throws Exception {
+        assertThat(callInJob("ParallelSum")).isEqualTo(3.0);
+        JobStart.Builder start = JobStart.newBuilder();
+        start.getDefinitionBuilder().setClassName(ParallelSum.class.getName());
+        List<String> descriptions = new ArrayList<>();
+
+        // The class is loaded before it is refused for not being a job.
+        for (int formatVersion : new int[] {1, 0}) {
+            start.getGraphBuilder().setFormatVersion(formatVersion);
+            Path jar =
+                    JobJars.createJar(
+                            Files.createTempDirectory(directory, "jar"), JvmWideCallsTest.class);
+            assertThatThrownBy(
+                            () -> JobLoader.loadSubmittedJob(jar, start.build(), descriptions::add))
+                    .isInstanceOf(InvalidJobException.class);
+            assertThat(descriptions).hasSize(1 - formatVersion);
+        }
+        assertThat(descriptions.getFirst()).contains("parallel stream");
     }
 
     private Object callInJob(String className) throws Exception {

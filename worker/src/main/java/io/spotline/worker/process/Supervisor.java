@@ -2,6 +2,7 @@ package io.spotline.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.ProcessRecord;
@@ -62,6 +63,9 @@ public final class Supervisor {
             record = ProcessRecord.parseDelimitedFrom(input);
         } finally {
             Files.write(Path.of(recordPath), new byte[0]);
+        }
+        if (record != null && record.getNextUsesDefaultPoolSize()) {
+            CommonPoolSize.restoreJdkDefault();
         }
         return new Supervisor(
                 new RandomAccessFile(recordPath, "rw"),

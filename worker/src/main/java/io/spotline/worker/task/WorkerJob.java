@@ -2,6 +2,7 @@ package io.spotline.worker.task;
 
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
@@ -266,7 +267,10 @@ final class WorkerJob {
     /** Job code can catch the exception of {@link #claimJvm}, so no later result may be used. */
     private boolean claimJvmOrAbortAttempts(String reason) {
         boolean isGranted =
-                !isEnded && services.ownership().claimJvm(getDefinition().getJobId(), reason);
+                !isEnded
+                        && services.ownership().claimJvm(getDefinition().getJobId(), reason)
+                        && (!CommonPoolSize.needsJdkDefault(start)
+                                || services.ownership().requireDefaultPoolSize());
         if (!isGranted) {
             abortAttempts(TaskFailures.createJvmRefusal());
         }
