@@ -399,6 +399,24 @@ class SideOutputTest {
     }
 
     @Test
+    void namesThePartitionOfARecordThatIsRejectedBehindAPipe() throws Exception {
+        writeFile("a.txt", "a\n");
+        writeFile("b.txt", "b\n");
+        Job job =
+                pipeline -> {
+                    pipeline.allowBadRecords(10, "rejects");
+                    pipeline.readText(directory + "/*.txt")
+                            .pipe(Command.create("cat"), line -> line)
+                            .map(String.class, line -> rejectIf(true, line))
+                            .writeText("lines", line -> line);
+                };
+
+        assertThat(runJob(job).getLines("rejects"))
+                .hasSize(2)
+                .allSatisfy(row -> assertThat(row).contains("\tpartition "));
+    }
+
+    @Test
     void refusesToSkipARecordWhoseFunctionHasEmitted() {
         Job flatMapJob =
                 pipeline -> {

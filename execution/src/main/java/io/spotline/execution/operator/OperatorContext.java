@@ -20,13 +20,46 @@ public record OperatorContext(
         String name,
         int sideInputIndex,
         @Nullable PositionGate gate,
-        boolean isBehindCut) {
+        boolean isBehindCut,
+        Rejection rejection) {
+    /** How the step lists a bad record, in a job that allows them. */
+    public enum Rejection {
+        /** With the file that the task is reading. */
+        BY_FILE,
+        /** With the task's partition, because an earlier step can delay records. */
+        BY_PARTITION,
+        /** Not at all: the task fails. */
+        FORBIDDEN
+    }
+
+    public OperatorContext(
+            TaskContext task,
+            String name,
+            int sideInputIndex,
+            @Nullable PositionGate gate,
+            boolean isBehindCut) {
+        // A head does not know the files that the records of its pieces come from.
+        this(
+                task,
+                name,
+                sideInputIndex,
+                gate,
+                isBehindCut,
+                isBehindCut ? Rejection.BY_PARTITION : Rejection.BY_FILE);
+    }
+
+    public OperatorContext withRejection(Rejection newRejection) {
+        return new OperatorContext(task, name, sideInputIndex, gate, isBehindCut, newRejection);
+    }
+
     /** Returns if {@code cause} marks {@code record} as bad, and the job allows that. */
     public void rejectOrFail(Object record, Throwable cause) {
-        if (!(cause instanceof MalformedRecordException malformed) || !task.allowsBadRecords()) {
+        if (!(cause instanceof MalformedRecordException malformed)
+                || !task.allowsBadRecords()
+                || rejection == Rejection.FORBIDDEN) {
             throw recordFailure(record, cause);
         }
-        task.rejectRecord(name, isBehindCut, record, malformed);
+        task.rejectRecord(name, isBehindCut, rejection == Rejection.BY_FILE, record, malformed);
     }
 
     /** See {@link TaskContext#recordOperatorFailure}. */

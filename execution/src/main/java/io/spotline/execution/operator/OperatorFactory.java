@@ -4,4 +4,8 @@ package io.spotline.execution.operator;
 @FunctionalInterface
 public interface OperatorFactory<T, R> {
     Operator<T> createOperator(OperatorContext context, Operator<R> output);
+
+    default OperatorFactory<T, R> withRejection(OperatorContext.Rejection rejection) {
+        return (context, output) -> createOperator(context.withRejection(rejection), output);
+    }
 }

@@ -64,6 +64,7 @@ final class CommandDirectory implements Closeable {
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
+        context.task().startSignalSentinel();
         process =
                 new CommandProcess(
                         arguments,

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * write. The second {@code cat} instead exits when the last writer has closed the pipe. The first
  * one exposes the command's input pipe in {@code /proc}, where unread bytes can be counted.
  *
- * <p>A machine that shuts down signals all of the worker's processes, and a command may react by
- * exiting with status 0 and partial output. An idle sentinel process runs beside the command to
- * reveal such a signal, whatever the command's exit status.
+ * <p>A third {@code cat} appends the command's stderr to {@code errorFile}. If that file were the
+ * stderr itself, a redirection to {@code /dev/stderr} would truncate it.
  */
 final class CommandProcess implements Closeable {
     /** How long the stdout of a command that has exited may stay open without output. */
@@ -41,10 +40,9 @@ final class CommandProcess implements Closeable {
 
     private static final String COPY_PROGRAM = "cat";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    // Signals to several processes are not simultaneous, so a failure waits for the sentinel's.
-    private static final Duration SIGNAL_TIMEOUT = Duration.ofMillis(200);
+    // A background process can keep the command's stderr open.
+    private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
     private static final int SIGNAL_STATUS_BASE = 128;
-    private static final int MAX_STDERR_BYTES = 2_500;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
     private final List<String> arguments;
@@ -54,7 +52,8 @@ final class CommandProcess implements Closeable {
     private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
     private final Runnable outputListener;
-    private final Process sentinel;
+    private final CommandSession session;
+    private final Process errorCopier;
     private final Process inputCopier;
     private final Process process;
     private final Process outputCopier;
@@ -82,25 +81,22 @@ final class CommandProcess implements Closeable {
         this.timer = timer;
         this.idleOutputTimeout = idleOutputTimeout;
         this.isCancelled = isCancelled;
-        ProcessBuilder builder =
-                new ProcessBuilder(arguments)
-                        .directory(workingDirectory.toFile())
-                        .redirectError(errorFile.getPath().toFile());
+        ProcessBuilder builder = CommandSession.createBuilder(arguments, workingDirectory);
         locale.applyToEnvironment(builder.environment());
-        this.sentinel = createCopier(workingDirectory).start();
+        this.session = new CommandSession(workingDirectory);
         List<Process> pipeline;
         try {
-            pipeline =
-                    ProcessBuilder.startPipeline(
-                            List.of(
-                                    createCopier(workingDirectory),
-                                    builder,
-                                    createCopier(workingDirectory)));
-        } catch (IOException exception) {
-            sentinel.destroyForcibly();
-            throw new CommandFailedException(
-                    "cannot start %s; install it on every worker: %s"
-                            .formatted(arguments, exception.getMessage()));
+            this.errorCopier =
+                    createCopier(workingDirectory)
+                            .redirectOutput(errorFile.getPath().toFile())
+                            .start();
+            try (var _ = errorCopier.getOutputStream()) {
+                builder.redirectError(new File("/proc/" + errorCopier.pid() + "/fd/0"));
+                pipeline = startPipeline(builder, workingDirectory);
+            }
+        } catch (IOException | RuntimeException exception) {
+            session.releaseSession();
+            throw exception;
         }
         this.inputCopier = pipeline.get(0);
         this.process = pipeline.get(1);
@@ -110,6 +106,7 @@ final class CommandProcess implements Closeable {
                         new TimedInput(inputCopier.getOutputStream()), INPUT_BUFFER_BYTES);
         InputStream inputPipe;
         try {
+            session.watchLeader(process);
             inputPipe = new FileInputStream("/proc/" + inputCopier.pid() + "/fd/1");
         } catch (IOException exception) {
             close();
@@ -133,9 +130,21 @@ final class CommandProcess implements Closeable {
         supervisor.start();
     }
 
-    /** The worker attributes a process to its job by its working directory. */
+    private List<Process> startPipeline(ProcessBuilder builder, Path workingDirectory) {
+        try {
+            return ProcessBuilder.startPipeline(
+                    List.of(
+                            createCopier(workingDirectory),
+                            builder,
+                            createCopier(workingDirectory)));
+        } catch (IOException exception) {
+            throw new CommandFailedException(
+                    "cannot start %.500s: %s".formatted(arguments, exception.getMessage()));
+        }
+    }
+
     private static ProcessBuilder createCopier(Path workingDirectory) {
-        return new ProcessBuilder(COPY_PROGRAM).directory(workingDirectory.toFile());
+        return CommandSession.createBuilder(List.of(COPY_PROGRAM), workingDirectory);
     }
 
     /** Writes {@code line} and a line feed, blocking while the command is busy. */
@@ -179,6 +188,7 @@ final class CommandProcess implements Closeable {
         killProcesses();
         // Unlike that of a ProcessHandle, this method also closes the streams.
         listChildren().forEach(Process::destroyForcibly);
+        waitForEndOfErrors();
         errorFile.finishCopy();
     }
 
@@ -227,15 +237,6 @@ final class CommandProcess implements Closeable {
             failure = "exited before it had read all of its input";
         }
         checkCancellation();
-        if (failure != null) {
-            sentinel.waitFor(SIGNAL_TIMEOUT);
-        }
-        sentinel.getOutputStream().close();
-        if (sentinel.waitFor() != 0) {
-            throw new InterruptedIOException(
-                    "command %s was interrupted by signal %d to the worker's processes"
-                            .formatted(arguments, sentinel.exitValue() - SIGNAL_STATUS_BASE));
-        }
         if (outputFailure != null) {
             throw new IOException(
                     "copying the output of command %s failed: %s"
@@ -243,6 +244,10 @@ final class CommandProcess implements Closeable {
                     outputFailure);
         }
         checkCopier(outputCopier, "output");
+        if (failure != null) {
+            waitForEndOfErrors();
+        }
+        checkCopier(errorCopier, "stderr");
         if (failure != null) {
             throw createFailure(failure);
         }
@@ -320,20 +325,25 @@ final class CommandProcess implements Closeable {
         }
     }
 
-    private CommandFailedException createFailure(String cause) throws IOException {
-        try (InputStream errors = Files.newInputStream(errorFile.getPath())) {
-            errors.skipNBytes(Math.max(0, Files.size(errorFile.getPath()) - MAX_STDERR_BYTES));
-            String errorText = new String(errors.readNBytes(MAX_STDERR_BYTES), UTF_8).strip();
-            return new CommandFailedException(
-                    "command %.500s %s. End of stderr:\n%s".formatted(arguments, cause, errorText));
-        }
+    private void waitForEndOfErrors() {
+        CommandSession.waitForExit(errorCopier, ERROR_COPY_TIMEOUT);
+    }
+
+    private CommandFailedException createFailure(String cause) {
+        String errorText = errorFile.readTail();
+        return new CommandFailedException(
+                errorText.startsWith(CommandSession.START_ERROR_PREFIX)
+                        ? "cannot start %.500s; install it on every worker: %s"
+                                .formatted(arguments, errorText)
+                        : "command %.500s %s. End of stderr:\n%s"
+                                .formatted(arguments, cause, errorText));
     }
 
     private Stream<Process> listChildren() {
-        return Stream.of(process, inputCopier, outputCopier, sentinel);
+        return Stream.of(process, inputCopier, outputCopier);
     }
 
-    private void killProcesses() {
+    private synchronized void killProcesses() {
         boolean isIncomplete = process.isAlive() || outputCopier.isAlive();
         List<ProcessHandle> descendants =
                 process.isAlive() ? process.descendants().toList() : List.of();
@@ -344,19 +354,9 @@ final class CommandProcess implements Closeable {
         descendants.forEach(ProcessHandle::destroyForcibly);
         if (isIncomplete) {
             // A process whose parent has exited is no longer listed as a descendant.
-            ProcessHandle.allProcesses()
-                    .filter(this::hasInheritedErrorFile)
-                    .forEach(ProcessHandle::destroyForcibly);
-        }
-    }
-
-    /** Only the command and the processes that it started have {@code errorFile} as stderr. */
-    private boolean hasInheritedErrorFile(ProcessHandle candidate) {
-        try {
-            Path descriptor = Path.of("/proc", Long.toString(candidate.pid()), "fd", "2");
-            return Files.readSymbolicLink(descriptor).equals(errorFile.getPath().toRealPath());
-        } catch (IOException exitedOrForeign) {
-            return false;
+            session.killSession();
+        } else {
+            session.releaseSession();
         }
     }
 

@@ -1,20 +1,38 @@
 package io.spotline.execution.pipe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.execution.Secrets;
 import java.io.FileInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 
-/** The file that is a command's stderr, and its copy in the job's log. Thread-safe. */
+/** The file that receives a command's stderr, and its copy in the job's log. Thread-safe. */
 final class ErrorFile {
+    private static final int MAX_TAIL_BYTES = 2_500;
+
     private final Path path;
     private final OutputStream log;
     private long copiedBytes;
+    private byte[] tail = new byte[0];
 
     ErrorFile(Path path, OutputStream log) {
         this.path = path;
-        this.log = log;
+        this.log =
+                Secrets.redactStream(
+                        new FilterOutputStream(log) {
+                            @Override
+                            public void write(byte[] bytes, int offset, int length)
+                                    throws IOException {
+                                appendToTail(bytes, offset, length);
+                                out.write(bytes, offset, length);
+                            }
+                        },
+                        this);
     }
 
     Path getPath() {
@@ -24,9 +42,7 @@ final class ErrorFile {
     /** Copies what the command has written since the previous call. */
     synchronized void copyNewBytes() {
         long length = path.toFile().length();
-        // A script that redirects to /dev/stderr truncates the file.
-        copiedBytes = length < copiedBytes ? 0 : copiedBytes;
-        if (length == copiedBytes) {
+        if (length <= copiedBytes) {
             return;
         }
         // Unlike a channel, this stream also works on an interrupted thread.
@@ -43,8 +59,22 @@ final class ErrorFile {
         }
     }
 
+    private synchronized void appendToTail(byte[] bytes, int offset, int length) {
+        byte[] joined = Arrays.copyOf(tail, tail.length + length);
+        System.arraycopy(bytes, offset, joined, tail.length, length);
+        tail =
+                Arrays.copyOfRange(
+                        joined, Math.max(0, joined.length - MAX_TAIL_BYTES), joined.length);
+    }
+
+    /** Ends the copy, and returns the end of the file without secrets. */
+    synchronized String readTail() {
+        finishCopy();
+        return new String(tail, UTF_8).strip();
+    }
+
     /** Also copies a last line without a line feed. */
-    void finishCopy() {
+    synchronized void finishCopy() {
         try (log) {
             copyNewBytes();
         } catch (IOException _) {

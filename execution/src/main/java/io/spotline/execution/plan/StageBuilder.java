@@ -1,6 +1,7 @@
 package io.spotline.execution.plan;
 
 import io.spotline.api.Command;
+import io.spotline.execution.operator.OperatorContext.Rejection;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.StageReader;
@@ -152,10 +153,21 @@ final class StageBuilder {
     }
 
     void addOperator(Node node, OperatorFactory<?, ?> factory, int sideInputIndex) {
-        operators.add(new PlannedStage.Step<>(node.name, sideInputIndex, factory));
+        boolean followsDelay = operatorNodes.stream().anyMatch(StageBuilder::canDelayRecords);
+        operators.add(
+                new PlannedStage.Step<>(
+                        node.name,
+                        sideInputIndex,
+                        followsDelay ? factory.withRejection(Rejection.BY_PARTITION) : factory));
         operatorNodes.add(node);
         node.configureStage.accept(stage);
         addName(node);
+    }
+
+    private static boolean canDelayRecords(Node node) {
+        return node.operation instanceof Operation.Narrow narrow
+                && (narrow.state() == Operation.State.PER_BATCH
+                        || narrow.state() == Operation.State.PER_PARTITION);
     }
 
     /**

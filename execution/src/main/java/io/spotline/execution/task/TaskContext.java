@@ -2,6 +2,7 @@ package io.spotline.execution.task;
 
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.RangeEnvironment;
+import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.codec.UnsupportedDataException;
@@ -46,6 +47,7 @@ public final class TaskContext {
     private final Deque<Closeable> resources = new ArrayDeque<>();
     private @Nullable String sourceUri;
     private long positionCount;
+    private @Nullable SignalSentinel signalSentinel;
     private @Nullable SideOutputCollector sideOutput;
     // Threads that a function starts can record a failure too.
     private volatile @Nullable TaskAbortException firstFailure;
@@ -149,10 +151,10 @@ public final class TaskContext {
     public void rejectRecord(
             String operatorName,
             boolean isBehindCut,
+            boolean isFromCurrentFile,
             Object record,
             MalformedRecordException cause) {
-        // A head does not know the files that the records of its pieces come from.
-        String input = isBehindCut ? describePartition() : describeInput();
+        String input = isFromCurrentFile ? describeInput() : describePartition();
         Objects.requireNonNull(sideOutput)
                 .addRejectedRecord(
                         RejectedRecord.newBuilder()
@@ -245,6 +247,13 @@ public final class TaskContext {
         return resource;
     }
 
+    /** Call before each command. The task then fails if a signal reaches all processes. */
+    public synchronized void startSignalSentinel() throws IOException {
+        if (signalSentinel == null) {
+            signalSentinel = new SignalSentinel(environment.getScratchDirectory());
+        }
+    }
+
     /** Closes the registered resources and throws the task's first failure, if any. */
     public PartitionInfo endTask() throws TaskFailedException {
         while (!resources.isEmpty()) {
@@ -252,6 +261,17 @@ public final class TaskContext {
                 resources.pop().close();
             } catch (IOException exception) {
                 recordIoFailure(exception);
+            }
+        }
+        if (signalSentinel != null) {
+            try {
+                signalSentinel.checkNoSignal();
+            } catch (IOException signal) {
+                if (firstFailure == null || !environment.isCancelled()) {
+                    // An earlier failure, such as a truncated record, can be the signal's effect.
+                    firstFailure = null;
+                    recordIoFailure(signal);
+                }
             }
         }
         if (firstFailure != null) {
@@ -366,7 +386,8 @@ public final class TaskContext {
         }
     }
 
-    private static String truncateText(String text, int maxLength) {
+    private static String truncateText(String originalText, int maxLength) {
+        String text = Secrets.redactText(originalText);
         return text.length() <= maxLength ? text : text.substring(0, maxLength) + "...";
     }
 }

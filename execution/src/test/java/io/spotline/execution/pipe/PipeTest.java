@@ -15,7 +15,6 @@ import io.spotline.execution.source.TsvFormat;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.protocol.message.FailureKind;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -250,26 +249,6 @@ class PipeTest {
     void namesProgramThatIsNotInstalled() {
         assertThatThrownBy(() -> runPipe("a\n", Command.create("no-such-program")))
                 .hasMessageContaining("cannot start [no-such-program]");
-    }
-
-    @Test
-    void rejectsStatusZeroAfterSignalToAllProcesses() throws Exception {
-        List<ProcessHandle> otherChildren = ProcessHandle.current().children().toList();
-        try (CommandProcess process =
-                startScript(
-                        "trap 'exit 0' TERM; echo partial; while :; do sleep 0.05; done",
-                        new AtomicBoolean())) {
-            waitUntilOutputExists();
-
-            ProcessHandle.current()
-                    .children()
-                    .filter(child -> !otherChildren.contains(child))
-                    .forEach(ProcessHandle::destroy);
-
-            assertThatThrownBy(process::finishProcess)
-                    .isInstanceOf(InterruptedIOException.class)
-                    .hasMessageContaining("interrupted by signal 15");
-        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.spotline.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.spotline.execution.pipe.CommandSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the processes that this JVM or its predecessors have started. An orphan is no descendant
- * any more, but it keeps its session and the environment variable that the supervisor sets. Its
- * process group can be another, as under {@code timeout}.
+ * any more, but it keeps the environment variable that the supervisor sets, and either the JVM's
+ * session or the variable of a command. Its process group can be another, as under {@code timeout}.
  */
 final class ChildProcesses {
     private static final String MARKER_VARIABLE = "SPOTLINE_SUPERVISOR_PID";
@@ -33,8 +34,7 @@ final class ChildProcesses {
         Stream<ProcessHandle> markedProcesses =
                 ProcessHandle.allProcesses()
                         .filter(process -> !process.equals(jvm))
-                        .filter(process -> sumStatusFields(process, SESSION_INDEXES) == sessionId)
-                        .filter(ChildProcesses::hasMarker);
+                        .filter(process -> isMarked(process, sessionId));
         return Stream.concat(jvm.descendants(), markedProcesses).distinct().toList();
     }
 
@@ -50,9 +50,11 @@ final class ChildProcesses {
         }
     }
 
-    private static boolean hasMarker(ProcessHandle process) {
-        return List.of(readProcessFile(process, "environ").split("\0", -1))
-                .contains(MARKER_VARIABLE + "=" + System.getenv(MARKER_VARIABLE));
+    private static boolean isMarked(ProcessHandle process, long sessionId) {
+        List<String> variables = List.of(readProcessFile(process, "environ").split("\0", -1));
+        return variables.contains(MARKER_VARIABLE + "=" + System.getenv(MARKER_VARIABLE))
+                && (variables.contains(CommandSession.MARKER_ASSIGNMENT)
+                        || sumStatusFields(process, SESSION_INDEXES) == sessionId);
     }
 
     /** Returns 0 if the process has ended. */

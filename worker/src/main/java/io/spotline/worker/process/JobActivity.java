@@ -1,5 +1,6 @@
 package io.spotline.worker.process;
 
+import io.spotline.execution.pipe.CommandSession;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -48,7 +49,8 @@ public final class JobActivity {
                                         .filter(path -> path.startsWith(directory))
                                         .isPresent())
                 .flatMap(process -> process.info().commandLine().stream())
-                // These copy a command's input and output.
+                // These are the engine's own processes beside a command.
+                .filter(commandLine -> !commandLine.endsWith(CommandSession.WATCHDOG_NAME))
                 .filter(commandLine -> !commandLine.endsWith("/cat"))
                 .toList();
     }

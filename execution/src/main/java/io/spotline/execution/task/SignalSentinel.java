@@ -1,0 +1,44 @@
+package io.spotline.execution.task;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * An idle process that runs from a task's first command to the task's end. A machine that shuts
+ * down signals all processes, and a command may react by exiting with status 0 and partial output.
+ * The sentinel's exit reveals such a signal. Like the commands, it has a session of its own.
+ */
+final class SignalSentinel {
+    // Signals to several processes are not simultaneous, and have no defined order.
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofMillis(200);
+    private static final int SIGNAL_STATUS_BASE = 128;
+
+    private final Process process;
+
+    /** The worker attributes a process to its job by {@code workingDirectory}. */
+    SignalSentinel(Path workingDirectory) throws IOException {
+        process = new ProcessBuilder("setsid", "cat").directory(workingDirectory.toFile()).start();
+    }
+
+    /** Throws if the sentinel receives a signal before {@code SIGNAL_TIMEOUT} has passed. */
+    void checkNoSignal() throws IOException {
+        boolean wasInterrupted = Thread.interrupted();
+        try {
+            if (process.waitFor(SIGNAL_TIMEOUT)) {
+                throw new InterruptedIOException(
+                        "a command was interrupted by signal %d to the worker's processes"
+                                .formatted(process.exitValue() - SIGNAL_STATUS_BASE));
+            }
+        } catch (InterruptedException exception) {
+            wasInterrupted = true;
+            throw new InterruptedIOException("interrupted while waiting for the signal sentinel");
+        } finally {
+            process.destroyForcibly();
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.spotline.execution.pipe;
+
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.spotline.api.Command;
+import io.spotline.api.Job;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.protocol.message.FailureKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The signals, the session and the stderr of commands. */
+@Timeout(60)
+class CommandIsolationTest {
+    private static final String SECRET = System.getenv("AWS_SECRET_ACCESS_KEY");
+    private static volatile List<ProcessHandle> otherChildren = List.of();
+
+    @TempDir Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsASignalToAllProcessesAsFaultOfWorker(int exitStatus) throws Exception {
+        otherChildren = ProcessHandle.current().children().toList();
+        Path marker = directory.resolve("started");
+        Thread signaller =
+                Thread.ofPlatform()
+                        .start(
+                                () -> {
+                                    while (!Files.exists(marker)) {
+                                        Thread.onSpinWait();
+                                    }
+                                    signalChildren();
+                                });
+
+        TaskFailedException failure =
+                catchFailure(
+                        "trap 'exit %d' TERM; cat; : >%s; while :; do sleep 0.05; done"
+                                .formatted(exitStatus, marker));
+
+        signaller.join();
+        assertThat(failure).hasMessageContaining("interrupted by signal 15");
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
+    }
+
+    /** The other processes receive the signal only once the command's output is being parsed. */
+    @Test
+    void rejectsStatusZeroIfTheSignalReachesTheCommandFirst() throws Exception {
+        otherChildren = ProcessHandle.current().children().toList();
+        String input = Files.writeString(directory.resolve("input"), "a\n").toString();
+        Command command = Command.create("sh", "-c", "trap 'exit 0' TERM; cat; kill $$; echo b");
+
+        TaskFailedException failure =
+                catchFailure(
+                        pipeline ->
+                                pipeline.readText(input)
+                                        .pipe(command, line -> line)
+                                        .writeText(
+                                                "lines",
+                                                line -> {
+                                                    signalChildren();
+                                                    return line;
+                                                }));
+
+        assertThat(failure).hasMessageContaining("interrupted by signal 15");
+    }
+
+    @Test
+    void runsTheCommandInItsOwnProcessGroup() throws Exception {
+        assertThat(catchFailure("cat; test $(cut -d ' ' -f 5 /proc/$$/stat) = $$ && exit 7"))
+                .hasMessageContaining("exited with status 7");
+    }
+
+    /** A killed JVM closes the watchdog's stdin, as {@code killSession} does. */
+    @Test
+    void killsAllProcessGroupsOfTheSession() throws Exception {
+        Path pidFile = directory.resolve("pid");
+        CommandSession session = new CommandSession(directory);
+        String script = "timeout 600 sh -c 'echo $$ >pid; exec sleep 600' & wait";
+        Process leader =
+                CommandSession.createBuilder(List.of("sh", "-c", script), directory).start();
+        session.watchLeader(leader);
+        waitUntil("the orphan runs", () -> pidFile.toFile().length() > 0);
+
+        session.killSession();
+
+        assertThat(leader.waitFor()).isEqualTo(137);
+        Path executable = Path.of("/proc", Files.readString(pidFile).strip(), "exe");
+        waitUntil("the orphan has exited", () -> !Files.exists(executable));
+    }
+
+    @Test
+    void keepsLinesThatAreRedirectedToDevStderr() throws Exception {
+        assertThat(catchFailure("cat; for n in 1 2 3; do echo line $n >/dev/stderr; done; exit 1"))
+                .hasMessageEndingWith("End of stderr:\nline 1\nline 2\nline 3");
+    }
+
+    /** With 2,490 further bytes, the message's part of stderr starts inside the secret. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_490})
+    void redactsTheSecretKeyInTheFailure(int paddingBytes) throws Exception {
+        TaskFailedException failure =
+                catchFailure(
+                        "cat; printf \"$AWS_SECRET_ACCESS_KEY%s\" >&2; exit 1"
+                                .formatted("-".repeat(paddingBytes)));
+
+        assertThat(failure.getFailure().toString())
+                .contains("[redacted]")
+                .doesNotContain(SECRET.substring(SECRET.length() - 8));
+    }
+
+    private static void signalChildren() {
+        ProcessHandle.current()
+                .children()
+                .filter(child -> !otherChildren.contains(child))
+                .forEach(ProcessHandle::destroy);
+    }
+
+    private TaskFailedException catchFailure(String script) throws Exception {
+        String input = Files.writeString(directory.resolve("input"), "a\n").toString();
+        Command command = Command.create("sh", "-c", script);
+        return catchFailure(
+                pipeline ->
+                        pipeline.readText(input)
+                                .pipe(command, line -> line)
+                                .writeText("lines", line -> line));
+    }
+
+    private TaskFailedException catchFailure(Job job) {
+        return catchThrowableOfType(
+                TaskFailedException.class,
+                () -> LocalRunner.runJob(job, Map.of(), directory.resolve("output")));
+    }
+}

@@ -1,0 +1,58 @@
+package io.spotline.system;
+
+import static io.spotline.system.TestCluster.OUTPUT_URI;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.system.jobs.ShellPipeJob;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What {@code spotline run} leaves outside its directory. The test's cluster provides the store.
+ */
+class RunCleanupIT extends WorkerFaultFixture {
+    @Test
+    void killsCommandsAndDeletesS3PartsAfterSigterm() throws Exception {
+        startCluster();
+        Launcher.RunningCommand run =
+                startRun(
+                        "mkdir \"$0/first\" && exec cat; timeout 600 sh -c 'echo $$ >\"$0/pid\"; exec sleep 600' \"$0\"");
+        try {
+            waitUntil("the command runs", () -> getControlFile("pid").toFile().length() > 0);
+            waitUntil(
+                    "a part exists", () -> !cluster.store.listObjects(OUTPUT_URI + "/").isEmpty());
+        } finally {
+            run.process().destroy();
+        }
+
+        run.awaitResult();
+        awaitExit(Long.parseLong(Files.readString(getControlFile("pid")).strip()));
+        assertThat(cluster.store.listObjects(OUTPUT_URI + "/")).isEmpty();
+    }
+
+    @Test
+    void keepsTheS3PartsOfAJobWhoseCommandsSignalTheirProcessGroup() throws Exception {
+        startCluster();
+
+        startRun("trap 'trap \"\" TERM; kill 0' EXIT; cat").awaitResult().expectExitCode(0);
+
+        assertThat(cluster.readOutput().lines()).containsExactly("0", "1");
+    }
+
+    private Launcher.RunningCommand startRun(String script) throws Exception {
+        Launcher launcher = new Launcher(directory);
+        cluster.getStoreVariables().forEach(launcher::setVariable);
+        return launcher.startCommand(
+                "run",
+                cluster.jobsJar,
+                ShellPipeJob.class.getName(),
+                "--arg=count=2",
+                "--arg=script=" + script,
+                "--arg=control=" + getControlFile(""),
+                "--output=" + OUTPUT_URI,
+                "--workers=2",
+                "--worker-memory=512m",
+                "--timeout=120s");
+    }
+}
