@@ -28,7 +28,7 @@ final class ProxyVariables {
                 ProxyConfiguration.builder().useEnvironmentVariableValues(false);
         String name = endpoint == null ? "https_proxy" : endpoint.getScheme() + "_proxy";
         String url = getVariable(environment, name);
-        if (url.isEmpty()) {
+        if (url.isEmpty() || isLoopback(endpoint)) {
             return builder.build();
         }
         URI proxy = parseProxyUrl(name, url);
@@ -45,6 +45,13 @@ final class ProxyVariables {
                                 getVariable(environment, "no_proxy"),
                                 endpoint == null ? -1 : endpoint.getPort()))
                 .build();
+    }
+
+    /** A proxy would resolve a loopback address to its own machine. */
+    private static boolean isLoopback(@Nullable URI endpoint) {
+        return endpoint != null
+                && endpoint.getHost() != null
+                && endpoint.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]");
     }
 
     private static int getDefaultPort(URI proxy) {

@@ -57,4 +57,11 @@ class ProxyVariablesTest {
                 .hasMessageContaining("https_proxy")
                 .hasMessageNotContaining("secret");
     }
+
+    @ParameterizedTest
+    @CsvSource({"http://127.0.0.1:9000", "http://localhost", "http://[::1]:9000"})
+    void bypassesProxyForLoopbackEndpoint(URI endpoint) {
+        assertThat(createConfiguration(endpoint, Map.of("http_proxy", "proxy.test:3128")).host())
+                .isNull();
+    }
 }

@@ -60,6 +60,12 @@ public final class Credentials {
         if (apiToken.isEmpty()) {
             throw new IOException(directory.resolve(API_TOKEN_FILE) + " is empty");
         }
+        // The HTTP client would quote an invalid header value, and so the token, in its exception.
+        if (!apiToken.matches("[ -~]+")) {
+            throw new IOException(
+                    directory.resolve(API_TOKEN_FILE)
+                            + " must be one line of printable ASCII characters");
+        }
     }
 
     /**

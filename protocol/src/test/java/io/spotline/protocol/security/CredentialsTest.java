@@ -49,4 +49,15 @@ class CredentialsTest {
                 .isThrownBy(() -> Credentials.loadBundle(directory))
                 .withMessageContaining("malformed");
     }
+
+    @Test
+    void refusesTokenOfSeveralLinesWithoutQuotingIt() throws IOException {
+        Files.writeString(
+                Credentials.createBundle(directory).getApiTokenFile(), "secret1\nsecret2\n");
+
+        assertThatIOException()
+                .isThrownBy(() -> Credentials.loadBundle(directory))
+                .withMessageContaining("api-token must be one line")
+                .withMessageNotContaining("secret");
+    }
 }
