@@ -80,9 +80,13 @@ class Ec2DriverIT {
 
             ec2.hidesInstances = true;
             assertThat(provider.listMachines()).isEmpty();
-            LaunchResult result = provider.launchMachines(createOrder("3", "on-demand", 5));
-            assertThat(result.getMachineIdsList()).hasSize(2);
+            LaunchResult result = provider.launchMachines(createOrder("3", "on-demand", 3));
+            assertThat(result.getMachineIdsList()).isEmpty();
             assertThat(result.getError()).isEqualTo("--max-machines=4 is reached");
+            assertThat(
+                            provider.launchMachines(createOrder("4", "on-demand", 2))
+                                    .getMachineIdsList())
+                    .hasSize(2);
             assertThat(ec2.fleetRequests.getLast())
                     .containsEntry(
                             "TargetCapacitySpecification.DefaultTargetCapacityType", "on-demand");
@@ -98,6 +102,22 @@ class Ec2DriverIT {
                     .contains(foreignId)
                     .doesNotContain(spotIds.getFirst());
         }
+    }
+
+    @Test
+    void terminatesOtherMachinesBesideAProtectedOne() throws Exception {
+        String protectedId = ec2.runInstance(CLUSTER_NAME, TYPES.getFirst());
+        String otherId = ec2.runInstance(CLUSTER_NAME, TYPES.getFirst());
+        ec2.client.modifyInstanceAttribute(
+                request ->
+                        request.instanceId(protectedId)
+                                .disableApiTermination(attribute -> attribute.value(true)));
+        try (Ec2Provider provider = createProvider(TYPES, "")) {
+            assertThat(provider.listMachines()).hasSize(2);
+            provider.terminateMachines(List.of(protectedId, otherId));
+        }
+
+        assertThat(ec2.listRunningIds()).containsExactly(protectedId);
     }
 
     @Test

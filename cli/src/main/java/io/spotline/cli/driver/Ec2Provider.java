@@ -20,6 +20,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.ec2.Ec2Client;
 import software.amazon.awssdk.services.ec2.model.CreateFleetRequest;
@@ -52,6 +54,7 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
     private static final Duration PRICE_LIFETIME = Duration.ofMinutes(1);
     private static final Duration MAX_LISTING_DELAY = Duration.ofMinutes(5);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Ec2Provider.class);
 
     private record Launch(String orderId, Instant time) {}
 
@@ -152,9 +155,14 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
     }
 
     @Override
-    public List<PoolOffer> listPools() throws IOException {
+    public List<PoolOffer> listPools() {
         if (Instant.now().isAfter(priceExpiry)) {
-            updatePrices();
+            try {
+                updatePrices();
+            } catch (IOException e) {
+                LOGGER.warn("Keeping the previous spot prices after: {}", e.getMessage());
+                priceExpiry = Instant.now().plus(PRICE_LIFETIME);
+            }
         }
         List<PoolOffer> offers = new ArrayList<>();
         dollarsPerHourByType.forEach((type, dollars) -> offers.add(createOffer(type, dollars)));
@@ -212,6 +220,11 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
         return machines;
     }
 
+    @Override
+    public int getMaxMachineCount() {
+        return settings.maxMachineCount();
+    }
+
     private static String findTag(Instance instance, String key) {
         return instance.tags().stream()
                 .filter(tag -> tag.key().equals(key))
@@ -233,17 +246,14 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
                                 unlistedLaunchesByMachineId.values().stream().map(Launch::orderId))
                         .filter(orderId -> !orderId.equals(order.getOrderId()))
                         .count();
-        int machineCount =
-                (int) Math.min(order.getMachineCount(), settings.maxMachineCount() - otherCount);
-        if (machineCount < order.getMachineCount()) {
-            result.setError("--max-machines=" + settings.maxMachineCount() + " is reached");
-        }
-        if (machineCount <= 0) {
-            return result.build();
+        // EC2 refuses a repeated client token with another count, so an order is never reduced.
+        if (otherCount + order.getMachineCount() > settings.maxMachineCount()) {
+            return result.setError("--max-machines=" + settings.maxMachineCount() + " is reached")
+                    .build();
         }
         CreateFleetResponse response;
         try {
-            response = client.createFleet(createRequest(order, machineCount));
+            response = client.createFleet(createRequest(order));
         } catch (SdkException e) {
             if (e instanceof Ec2Exception error
                     && error.statusCode() / 100 == 4
@@ -272,7 +282,7 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
         return result.build();
     }
 
-    private CreateFleetRequest createRequest(LaunchOrder order, int machineCount) {
+    private CreateFleetRequest createRequest(LaunchOrder order) {
         boolean isOnDemand = order.getPool().equals(ON_DEMAND_POOL);
         return CreateFleetRequest.builder()
                 .type(FleetType.INSTANT)
@@ -301,7 +311,7 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
                                 .build())
                 .targetCapacitySpecification(
                         capacity ->
-                                capacity.totalTargetCapacity(machineCount)
+                                capacity.totalTargetCapacity(order.getMachineCount())
                                         .defaultTargetCapacityType(
                                                 isOnDemand
                                                         ? DefaultTargetCapacityType.ON_DEMAND
@@ -325,7 +335,26 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
     public void terminateMachines(List<String> machineIds) throws IOException {
         List<String> ownIds = machineIds.stream().filter(orderIdsByMachineId::containsKey).toList();
         for (List<String> page : Lists.partition(ownIds, MAX_PAGE_SIZE)) {
-            callEc2(() -> client.terminateInstances(request -> request.instanceIds(page)));
+            terminatePage(page);
+        }
+    }
+
+    /** One protected instance makes EC2 refuse a whole request, so a refused page is bisected. */
+    private void terminatePage(List<String> machineIds) throws IOException {
+        try {
+            callEc2(() -> client.terminateInstances(request -> request.instanceIds(machineIds)));
+        } catch (IOException e) {
+            if (!(e.getCause() instanceof Ec2Exception error
+                    && "OperationNotPermitted".equals(error.awsErrorDetails().errorCode()))) {
+                throw e;
+            }
+            if (machineIds.size() == 1) {
+                LOGGER.warn("Cannot terminate {}: {}", machineIds.getFirst(), e.getMessage());
+                return;
+            }
+            int middleIndex = machineIds.size() / 2;
+            terminatePage(machineIds.subList(0, middleIndex));
+            terminatePage(machineIds.subList(middleIndex, machineIds.size()));
         }
     }
 

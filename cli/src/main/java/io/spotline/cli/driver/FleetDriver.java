@@ -44,6 +44,7 @@ public final class FleetDriver {
                                 .addAllPools(provider.listPools())
                                 .addAllMachines(provider.listMachines())
                                 .addAllResults(unreportedResults)
+                                .setMaxMachineCount(provider.getMaxMachineCount())
                                 .build());
         unreportedResults.clear();
         try {
@@ -55,7 +56,13 @@ public final class FleetDriver {
             LOGGER.warn("The termination failed, and will be repeated: {}", e.getMessage());
         }
         for (LaunchOrder order : orders.getLaunchesList()) {
-            LaunchResult result = provider.launchMachines(order);
+            LaunchResult result;
+            try {
+                result = provider.launchMachines(order);
+            } catch (IOException e) {
+                LOGGER.warn("Order {} will be repeated: {}", order.getOrderId(), e.getMessage());
+                continue;
+            }
             unreportedResults.add(result);
             LOGGER.info(
                     "Order {} for {} machines in pool {} has launched {} {}",

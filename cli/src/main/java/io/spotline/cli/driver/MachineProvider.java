@@ -13,6 +13,11 @@ public interface MachineProvider {
 
     List<Machine> listMachines() throws IOException;
 
+    /** Returns the limit on the machines of all pools and drivers together, or 0 for no limit. */
+    default int getMaxMachineCount() {
+        return 0;
+    }
+
     /**
      * Starts no further machine for an order that has been executed before.
      *

@@ -60,6 +60,10 @@ public final class FleetController {
     private final Map<String, Pool> poolsByName = new TreeMap<>();
     private final Map<String, PriceLevel> inheritedLevelsByPool = new HashMap<>();
     private final Map<String, PriceChanged> proposedPricesByPool = new HashMap<>();
+
+    /** The price that each pool had before its first offer, if that offer changes it. */
+    private final Map<String, PriceChanged> replacedPricesByPool = new HashMap<>();
+
     private FleetState recordedState = FleetState.getDefaultInstance();
     private List<Share> shares = List.of();
     private String planDescription = "";
@@ -67,6 +71,7 @@ public final class FleetController {
     private double reportSeconds;
     private double updateSeconds;
     private int orderCount;
+    private int driverMachineLimit = Integer.MAX_VALUE;
 
     // The highest pace in the previous interval, and in the one that began at paceSeconds.
     private Pace retainedPace = Pace.FULL_SPEED;
@@ -116,6 +121,8 @@ public final class FleetController {
                     .forEach(level -> inheritedLevelsByPool.put(level.getPool(), level));
         }
         reportSeconds = nowSeconds;
+        driverMachineLimit =
+                report.getMaxMachineCount() > 0 ? report.getMaxMachineCount() : Integer.MAX_VALUE;
         poolsByName
                 .keySet()
                 .retainAll(report.getPoolsList().stream().map(PoolOffer::getPool).toList());
@@ -123,6 +130,12 @@ public final class FleetController {
         report.getResultsList().forEach(this::applyResult);
         ledger.applyListing(report.getMachinesList(), nowSeconds);
         ledger.observeWorkers(fleet.getWorkers(), nowSeconds);
+        for (MachineLedger.StartOutcome outcome : ledger.drainStartOutcomes()) {
+            Pool pool = poolsByName.get(outcome.pool());
+            if (pool != null) {
+                pool.recordStart(outcome, nowSeconds);
+            }
+        }
         for (Pool pool : poolsByName.values()) {
             if (ledger.hasFailedStart(pool.name, nowSeconds)) {
                 pool.recordLaunch("a machine's worker did not register in time", nowSeconds);
@@ -132,6 +145,7 @@ public final class FleetController {
     }
 
     private void applyOffer(PoolOffer offer) {
+        boolean isFirstOffer = !poolsByName.containsKey(offer.getPool());
         poolsByName.computeIfAbsent(
                 offer.getPool(),
                 name ->
@@ -149,7 +163,11 @@ public final class FleetController {
             PriceChanged record = price.build();
             if (record.equals(current)) {
                 proposedPricesByPool.remove(offer.getPool());
+                replacedPricesByPool.remove(offer.getPool());
             } else if (!record.equals(proposedPricesByPool.put(offer.getPool(), record))) {
+                if (isFirstOffer) {
+                    replacedPricesByPool.put(offer.getPool(), current);
+                }
                 outbox.proposeRecord(0, MetadataRecord.newBuilder().setPriceChanged(record));
             }
         }
@@ -197,8 +215,8 @@ public final class FleetController {
                     "the driver does not report, so no worker is started or released", Map.of());
             return Map.of();
         }
-        // The first plan waits until the offered prices are replicated.
-        if (!proposedPricesByPool.isEmpty() && shares.isEmpty()) {
+        // The first plan waits until a price of each offered pool is replicated.
+        if (shares.isEmpty() && poolsByName.keySet().stream().anyMatch(this::awaitsPrice)) {
             return Map.of();
         }
         ledger.observeWorkers(fleet.getWorkers(), nowSeconds);
@@ -243,6 +261,10 @@ public final class FleetController {
             targetsByPool.put(share.pool.name, Math.min(share.keptCount, share.workerCount));
         }
         return targetsByPool;
+    }
+
+    private boolean awaitsPrice(String pool) {
+        return accountant.getPriceRecord(pool).equals(replacedPricesByPool.get(pool));
     }
 
     private Share createShare(Pool pool, int workerCount) {
@@ -334,6 +356,13 @@ public final class FleetController {
             int possibleCount =
                     ledger.countPossibleMachines(name -> isOnDemand(name) == isOnDemand);
             int machineCount = Math.min(share.addedCount, machineLimit - possibleCount);
+            machineCount =
+                    Math.min(
+                            machineCount,
+                            driverMachineLimit - ledger.countPossibleMachines(_ -> true));
+            if (share.pool.hasFailingStarts()) {
+                machineCount = Math.min(machineCount, 1 - share.startingCount);
+            }
             if (machineCount > 0) {
                 ledger.addOrder(
                         LaunchOrder.newBuilder()

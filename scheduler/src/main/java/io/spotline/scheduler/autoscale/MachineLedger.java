@@ -6,6 +6,7 @@ import io.spotline.protocol.message.LaunchOrder;
 import io.spotline.protocol.message.LaunchResult;
 import io.spotline.protocol.message.Machine;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,12 +30,21 @@ final class MachineLedger {
     private static final double ORPHAN_TIMEOUT_FACTOR = 2;
     private static final double REDELIVERY_DELAY_FACTOR = 0.25;
 
+    /** Whether the machine launched at {@code launchSeconds} provided a worker before it ended. */
+    record StartOutcome(String pool, double launchSeconds, boolean isSuccessful) {}
+
     private static final class Entry {
         final String pool;
         final double firstSeenSeconds;
 
         /** When the machine last had a registered worker, or else was first seen. */
         double activeSeconds;
+
+        /** Whether the machine's launch is known, so that no registration can have been missed. */
+        boolean hasKnownLaunch;
+
+        /** Whether its worker has been available for tasks, or was released by the leader. */
+        boolean hasStarted;
 
         boolean hasRegistered;
         boolean hasWorker;
@@ -54,6 +64,7 @@ final class MachineLedger {
     private final Map<String, Double> deliverySecondsByOrderId = new HashMap<>();
 
     private final Set<String> unlistedIds = new LinkedHashSet<>();
+    private final List<StartOutcome> startOutcomes = new ArrayList<>();
     private final double startupSeconds;
 
     MachineLedger(double startupSeconds) {
@@ -104,7 +115,9 @@ final class MachineLedger {
     }
 
     private void addLaunch(String machineId, String pool, double nowSeconds) {
-        entriesById.put(machineId, new Entry(pool, nowSeconds));
+        Entry entry = new Entry(pool, nowSeconds);
+        entry.hasKnownLaunch = true;
+        entriesById.put(machineId, entry);
         unlistedIds.add(machineId);
     }
 
@@ -112,21 +125,36 @@ final class MachineLedger {
         Set<String> listedIds = new HashSet<>();
         for (Machine machine : machines) {
             if (machine.getTerminated()) {
-                entriesById.remove(machine.getMachineId());
+                removeMachine(machine.getMachineId());
             } else {
                 entriesById.computeIfAbsent(
                         machine.getMachineId(), _ -> new Entry(machine.getPool(), nowSeconds));
                 listedIds.add(machine.getMachineId());
             }
         }
-        entriesById
-                .entrySet()
-                .removeIf(
-                        entry ->
-                                !listedIds.contains(entry.getKey())
-                                        && nowSeconds - entry.getValue().firstSeenSeconds
-                                                > startupSeconds);
+        new LinkedHashMap<>(entriesById)
+                .forEach(
+                        (id, entry) -> {
+                            if (!listedIds.contains(id)
+                                    && nowSeconds - entry.firstSeenSeconds > startupSeconds) {
+                                removeMachine(id);
+                            }
+                        });
         unlistedIds.removeIf(id -> listedIds.contains(id) || !entriesById.containsKey(id));
+    }
+
+    private void removeMachine(String machineId) {
+        Entry entry = entriesById.remove(machineId);
+        if (entry != null && entry.hasKnownLaunch && !entry.hasStarted) {
+            startOutcomes.add(new StartOutcome(entry.pool, entry.firstSeenSeconds, false));
+        }
+    }
+
+    /** Returns the outcomes that were observed since the previous call. */
+    List<StartOutcome> drainStartOutcomes() {
+        List<StartOutcome> outcomes = List.copyOf(startOutcomes);
+        startOutcomes.clear();
+        return outcomes;
     }
 
     void observeWorkers(Collection<WorkerState> workers, double nowSeconds) {
@@ -134,6 +162,10 @@ final class MachineLedger {
         for (WorkerState worker : workers) {
             Entry entry = entriesById.get(worker.machineId);
             if (entry != null) {
+                if (!entry.hasStarted && (!worker.isDraining || worker.isRetiring)) {
+                    entry.hasStarted = true;
+                    startOutcomes.add(new StartOutcome(entry.pool, entry.firstSeenSeconds, true));
+                }
                 entry.hasRegistered = true;
                 entry.hasWorker = true;
                 entry.isReleased = worker.isReleased;

@@ -11,7 +11,11 @@ final class Pool {
     // Multiples of the workers' startup time.
     private static final double MAX_SPIKE_DURATION_FACTOR = 10;
     private static final double RETRY_DELAY_FACTOR = 0.125;
+    private static final double MAX_RETRY_DELAY_FACTOR = 8;
     private static final double NEW_SPIKE_DURATION_FACTOR = 0.3;
+
+    /** One failed start can be a revocation during the boot. */
+    private static final int MAX_TOLERATED_FAILED_START_COUNT = 1;
 
     final String name;
     final boolean isOnDemand;
@@ -21,6 +25,11 @@ final class Pool {
     private double spikeStartSeconds;
     private double failureSeconds = Double.NEGATIVE_INFINITY;
     private String launchError = "";
+
+    /** Consecutive failed starts, where the machines that were starting together count once. */
+    private int failedStartCount;
+
+    private double failedStartSeconds = Double.NEGATIVE_INFINITY;
 
     Pool(PoolOffer offer, PriceLevel inheritedLevel, double startupSeconds) {
         name = offer.getPool();
@@ -69,25 +78,46 @@ final class Pool {
         failureSeconds = error.isEmpty() ? Double.NEGATIVE_INFINITY : nowSeconds;
     }
 
+    void recordStart(MachineLedger.StartOutcome outcome, double nowSeconds) {
+        if (outcome.isSuccessful()) {
+            failedStartCount = 0;
+        } else if (outcome.launchSeconds() > failedStartSeconds) {
+            failedStartCount++;
+            failedStartSeconds = nowSeconds;
+        }
+    }
+
+    /** Returns whether the pool is limited to one starting machine, with exponential backoff. */
+    boolean hasFailingStarts() {
+        return failedStartCount > MAX_TOLERATED_FAILED_START_COUNT;
+    }
+
     double getFailureSeconds() {
-        return failureSeconds;
+        return hasFailingStarts() ? Math.max(failureSeconds, failedStartSeconds) : failureSeconds;
     }
 
     String getLaunchError() {
-        return launchError;
+        return launchError.isEmpty() && hasFailingStarts()
+                ? "the machines of %d consecutive launches ended before their workers were available"
+                        .formatted(failedStartCount)
+                : launchError;
     }
 
-    /** Returns whether the last launch was incomplete, so that the next cannot be relied on. */
+    /** Returns whether the last launch or start failed, so that the next cannot be relied on. */
     boolean hasShortfall() {
-        return !launchError.isEmpty();
+        return !launchError.isEmpty() || hasFailingStarts();
     }
 
     boolean hasRecentShortfall(double nowSeconds) {
-        return nowSeconds - failureSeconds < startupSeconds;
+        return nowSeconds - failureSeconds < startupSeconds || hasFailingStarts();
     }
 
     boolean allowsLaunch(double nowSeconds) {
-        return nowSeconds - failureSeconds >= RETRY_DELAY_FACTOR * startupSeconds;
+        double backoffFactor =
+                Math.min(MAX_RETRY_DELAY_FACTOR, Math.scalb(RETRY_DELAY_FACTOR, failedStartCount));
+        return nowSeconds - failureSeconds >= RETRY_DELAY_FACTOR * startupSeconds
+                && (!hasFailingStarts()
+                        || nowSeconds - failedStartSeconds >= backoffFactor * startupSeconds);
     }
 
     PriceLevel exportLevel() {

@@ -67,11 +67,22 @@ class FleetOrdersTest {
     }
 
     private List<LaunchOrder> planLaunches() {
+        return planLaunches(1);
+    }
+
+    private List<LaunchOrder> planLaunches(int timeSeconds) {
+        outbox.setNowMicros(timeSeconds * 1_000_000L);
         controller.exchangeReport(report.build());
-        updateTargets(1);
+        updateTargets(timeSeconds);
         for (SchedulerCommand command : outbox.drainCommands()) {
             if (command instanceof SchedulerCommand.ProposeRecords(List<MetadataRecord> records)) {
-                records.forEach(record -> controller.applyState(record.getFleetState(), false));
+                for (MetadataRecord record : records) {
+                    if (record.hasPriceChanged()) {
+                        accountant.setPrice(record.getPriceChanged());
+                    } else {
+                        controller.applyState(record.getFleetState(), false);
+                    }
+                }
             }
         }
         return controller.exchangeReport(report.build()).getLaunchesList();
@@ -129,5 +140,61 @@ class FleetOrdersTest {
 
         assertThat(updateTargets(1)).isEqualTo(Map.of("a", 1, "withdrawn", 0));
         assertThat(updateTargets(200)).isEmpty();
+    }
+
+    @Test
+    void keepsOpenOrdersOfAllPoolsWithinTheLimitOfTheDrivers() {
+        List.of("a", "b", "c").forEach(pool -> offerPool(pool, 0.2));
+        report.setMaxMachineCount(3);
+
+        assertThat(planLaunches(1).stream().mapToInt(LaunchOrder::getMachineCount).sum())
+                .isEqualTo(3);
+        assertThat(planLaunches(2)).isEmpty();
+    }
+
+    @Test
+    void plansAfterAPricedPoolOfTheFirstReportIsWithdrawn() {
+        offerPool("a", 0.2);
+        report.addPoolsBuilder().setPool("withdrawn").setPrice(0.3);
+        controller.exchangeReport(report.build());
+        report.removePools(1);
+
+        assertThat(planLaunches()).isNotEmpty();
+    }
+
+    @Test
+    void plansOnceAPriceIsReplicatedAlthoughEachReportChangesIt() {
+        report.addPoolsBuilder().setPool("a").setPrice(0.2);
+        assertThat(planLaunches(1)).isEmpty();
+
+        report.getPoolsBuilder(0).setPrice(0.21);
+        assertThat(planLaunches(2)).isNotEmpty();
+    }
+
+    @Test
+    void backsOffWhileMachinesEndAtBootAndRecoversAfterARegistration() {
+        offerPool("a", 0.2);
+        int launchedCount = 0;
+        int timeSeconds = 1;
+        for (; timeSeconds < 3000; timeSeconds += 5) {
+            List<LaunchOrder> orders = planLaunches(timeSeconds);
+            report.clearResults().clearMachines();
+            for (LaunchOrder order : orders) {
+                var result = report.addResultsBuilder().setOrderId(order.getOrderId());
+                for (int index = 0; index < order.getMachineCount(); index++) {
+                    String machineId = "failed-" + launchedCount++;
+                    result.addMachineIds(machineId);
+                    report.addMachinesBuilder().setMachineId(machineId).setTerminated(true);
+                }
+            }
+        }
+        assertThat(launchedCount).isBetween(2 * MAX_COUNT + 1, 2 * MAX_COUNT + 8);
+        assertThat(controller.createStatus().getPools(0).getLaunchError())
+                .contains("ended before their workers were available");
+
+        addWorker("a");
+        assertThat(planLaunches(timeSeconds))
+                .extracting(LaunchOrder::getMachineCount)
+                .containsExactly(MAX_COUNT - 1);
     }
 }
