@@ -118,6 +118,28 @@ class TransferTest extends TestCluster {
     }
 
     @Test
+    void reportsAnObjectAsUnreadableOnlyWhileTheStoreDeliversOthers() throws Exception {
+        long objectId = uploadPartition().getTransferId();
+        Files.delete(getCheckpointFile(objectId));
+        Files.createSymbolicLink(getCheckpointFile(objectId), getCheckpointFile(objectId));
+
+        TransferFinished result =
+                runTransfer(
+                        target,
+                        createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
+        assertThat(result.getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
+        assertThat(result.getErrorMessage()).contains(getCheckpointFile(objectId).toString());
+        assertThat(result.getIsObjectUnreadable()).isTrue();
+
+        Files.delete(getJarFile());
+        result =
+                runTransfer(
+                        target,
+                        createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
+        assertThat(result.getIsObjectUnreadable()).isFalse();
+    }
+
+    @Test
     void neverUploadsCorruptFile() throws Exception {
         flipBit(source.getPartitionFile());
         TransferFinished upload = uploadPartition();

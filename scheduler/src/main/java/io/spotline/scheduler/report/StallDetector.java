@@ -128,7 +128,9 @@ public final class StallDetector {
                 .anyMatch(attempt -> attempt.hasStarted && attempt.task.stage.job != job)) {
             return "other jobs use the slots";
         }
-        return job.runningStages.isEmpty() && !job.runnableStages.isEmpty()
+        return job.runningStages.isEmpty()
+                        && !job.runnableStages.isEmpty()
+                        && !job.runnableStages.first().inputEdges.blocksAllTasks()
                 ? "no worker accepts the tasks of " + job.runnableStages.first()
                 : "the tasks wait for their inputs";
     }

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.PolicyKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -143,6 +144,9 @@ public final class JobRun {
 
     /** The job to which this one has left the disks. Until its end, no work is started. */
     public @Nullable JobRun awaitedJob;
+
+    /** Since when the store has refused the object of a file, although it delivers others. */
+    public final Map<Partition, Long> unreadableMicrosByFile = new HashMap<>();
 
     public JobRun(long id, JobSubmitted submission, long submittedMicros) {
         this.id = id;

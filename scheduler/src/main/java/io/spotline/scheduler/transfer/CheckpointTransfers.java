@@ -266,10 +266,10 @@ public final class CheckpointTransfers {
         StoreTransfer restore = restoresById.get(result.getTransferId());
         removeTransfer(result.getTransferId());
         JobRun job = partition.stage.job;
-        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+        TransferOutcome outcome = RestoreFailures.reviewRestore(partition, result, outbox);
+        if (outcome == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
             countRestore(partition);
-        } else if (restore != null
-                && result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_FAILED) {
+        } else if (restore != null && outcome == TransferOutcome.TRANSFER_OUTCOME_FAILED) {
             fleet.startBackoff(restore.worker(), outbox.getNowMicros());
         } else if (restore != null
                 && partition.isCheckpointed()

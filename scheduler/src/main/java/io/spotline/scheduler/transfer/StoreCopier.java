@@ -185,7 +185,7 @@ public final class StoreCopier {
         if (transfer.isUpload()) {
             finishUpload(transfer, result);
         } else {
-            finishRestore(transfer, result.getOutcome());
+            finishRestore(transfer, RestoreFailures.reviewRestore(transfer.file, result, outbox));
         }
         removeTransfer(result.getTransferId());
     }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
@@ -27,6 +31,55 @@ class StallReportTest {
 
     private void assertRunning() {
         assertThat(cluster.createReport().getState()).isEqualTo(JobStates.RUNNING);
+    }
+
+    private void finishTransfers(long workerId, TransferFinished.Builder result) {
+        List<Transfer> transfers = List.copyOf(cluster.transfersByWorkerId.get(workerId));
+        cluster.transfersByWorkerId.get(workerId).clear();
+        for (Transfer transfer : transfers) {
+            result.setTransferId(transfer.getTransferId())
+                    .setKind(transfer.getKind())
+                    .setPartition(
+                            PartitionInfo.newBuilder()
+                                    .setKey(transfer.getKey())
+                                    .setDigest(transfer.getDigest()));
+            cluster.reportEvent(workerId, WorkerEvent.newBuilder().setTransferFinished(result));
+        }
+    }
+
+    /** Loses a saved stage with its worker, and fails its restores for {@code seconds}. */
+    private void failRestores(boolean isObjectUnreadable, int seconds) {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.CHECKPOINT_ALL);
+        cluster.finishStagesBefore(1);
+        advanceSeconds(1);
+        finishTransfers(1, TransferFinished.newBuilder());
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        for (int second = 0; second < seconds; second++) {
+            finishTransfers(
+                    2,
+                    TransferFinished.newBuilder()
+                            .setOutcome(TransferOutcome.TRANSFER_OUTCOME_FAILED)
+                            .setErrorMessage("cause of the failure")
+                            .setIsObjectUnreadable(isObjectUnreadable));
+            advanceSeconds(1);
+        }
+    }
+
+    @Test
+    void reportsFailingRestoresAndKeepsTheCheckpoint() {
+        failRestores(false, 600);
+
+        assertStalled("cause of the failure");
+        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
+    }
+
+    @Test
+    void rebuildsThePartitionOfAnUnreadableObject() {
+        failRestores(true, 60);
+
+        assertThat(cluster.leases).anyMatch(lease -> lease.getStageIndex() == 0);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.Cancellation;
@@ -23,6 +24,7 @@ import io.spotline.worker.disk.StoredPartition;
 import io.spotline.worker.shuffle.PeerDownloader;
 import io.spotline.worker.stripe.ShardDecoder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private final Path shardDirectory;
     private final Cancellation cancellation = new Cancellation();
     private boolean isFinished;
+    private volatile String errorMessage = "";
+    private volatile boolean isObjectUnreadable;
 
     /** {@code newFile} is a verified download that is not yet in the inventory. */
     private record Result(TransferOutcome outcome, PartitionInfo info, @Nullable Path newFile) {}
@@ -99,6 +103,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     @Override
     public void abortWriting(TaskFailedException cause) {
         LOG.info("{} of partition {} is aborted: {}", transfer.getKind(), id, cause.getMessage());
+        errorMessage = String.valueOf(cause.getMessage());
         cancelTransfer();
     }
 
@@ -116,6 +121,12 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         } catch (IOException | IllegalArgumentException e) {
             if (!cancellation.isCancelled()) {
                 LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.toString());
+                errorMessage = e.toString();
+                isObjectUnreadable =
+                        transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE
+                                && e instanceof StorageException
+                                && !isSourceInvalid(e)
+                                && canReadJar();
             }
             return createFailure(
                     isSourceInvalid(e)
@@ -125,6 +136,23 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
             if (existing != null) {
                 existing.releasePartition();
             }
+        }
+    }
+
+    /** Tells an unreadable object from an outage of the store and from a fault of this worker. */
+    private boolean canReadJar() {
+        String uri = job.getDefinition().getJarUri();
+        try {
+            return services.store()
+                    .callOnce(
+                            store -> {
+                                try (InputStream input =
+                                        store.openRange(store.headObject(uri), 0, 1)) {
+                                    return input.read() >= 0;
+                                }
+                            });
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -276,6 +304,8 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                                 .setKind(transfer.getKind())
                                                 .setStoreCopy(transfer.getStoreCopy())
                                                 .setOutcome(result.outcome())
+                                                .setErrorMessage(errorMessage)
+                                                .setIsObjectUnreadable(isObjectUnreadable)
                                                 .setPartition(result.info())));
     }
 
@@ -293,6 +323,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
             }
         } catch (IOException e) {
             LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.getMessage());
+            errorMessage = String.valueOf(e.getMessage());
         }
         return partitions.findPartition(id, transfer.getDigest()) != null;
     }
