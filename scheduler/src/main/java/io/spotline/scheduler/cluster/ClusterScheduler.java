@@ -11,7 +11,6 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
-import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
@@ -60,7 +59,7 @@ public final class ClusterScheduler implements Scheduler {
     /** Null once the previous leader's workers are no longer awaited. */
     private @Nullable RegistrationGrace grace;
 
-    private RevocationStatistics inheritedStatistics = RevocationStatistics.getDefaultInstance();
+    private MetadataRecord inheritedStatistics = MetadataRecord.getDefaultInstance();
     private FleetChanged recordedFleet = FleetChanged.getDefaultInstance();
     private boolean hasFleetChanged = true;
 
@@ -131,11 +130,25 @@ public final class ClusterScheduler implements Scheduler {
             long nowMicros = outbox.getNowMicros();
             schedulerId = nowMicros * 31 + config.leaderEpoch();
             components.estimator.resumeObservation(nowMicros);
+            components.estimator.importRecentRevocations(
+                    inheritedStatistics.getRecentRevocations());
+            components.accountant.getHistory().importHistory(recordedFleet);
+            long billedMicros = 0;
             for (JobRun job : jobsById.values()) {
                 job.counters.setLeaderChangeCount(job.counters.getLeaderChangeCount() + 1);
+                billedMicros = Math.max(billedMicros, job.inheritedBillingMicros);
+            }
+            if (!jobsById.isEmpty()) {
+                components.estimator.addLeaderlessTime(
+                        recordedFleet.getWorkerPoolsList(),
+                        Math.max(0, nowMicros - billedMicros) / 1e6);
                 grace =
                         new RegistrationGrace(
-                                config, recordedFleet, inheritedStatistics, nowMicros);
+                                config,
+                                recordedFleet,
+                                inheritedStatistics,
+                                billedMicros,
+                                nowMicros);
             }
         }
     }
@@ -230,6 +243,7 @@ public final class ClusterScheduler implements Scheduler {
         JobRun job = jobsById.get(record.getJobId());
         if (record.hasJobEnded()) {
             components.forecaster.addEndedJob(record.getJobEnded());
+            components.accountant.getHistory().addEndedJob(record.getJobEnded());
         }
         if (record.hasRetainedData()) {
             components.retainedJobs.addJob(record.getJobId(), record.getRetainedData());
@@ -246,7 +260,7 @@ public final class ClusterScheduler implements Scheduler {
                 && (!hasStarted || record.getStatistics().getSchedulerId() != schedulerId)) {
             components.estimator.importStatistics(record.getStatistics());
             components.bandwidth.importEstimate(record.getStatistics().getStoreBytesPerSecond());
-            inheritedStatistics = record.getStatistics();
+            inheritedStatistics = record;
             components.copyCosts.importEstimate(
                     record.getStatistics().getNetworkCpuSecondsPerByte());
         } else if (record.hasFleetState()) {
@@ -388,6 +402,8 @@ public final class ClusterScheduler implements Scheduler {
             if (hasFleetChanged) {
                 components.ledger.updateWorkers();
                 components.divisions.reviewDivisions();
+            }
+            if (hasFleetChanged || components.accountant.getHistory().hasUnrecordedChange()) {
                 proposeFleet();
             }
             runPass();
@@ -481,8 +497,10 @@ public final class ClusterScheduler implements Scheduler {
 
     private void proposeFleet() {
         hasFleetChanged = false;
-        // A burst can take the leader next, so losses are replicated at once.
-        if (components.fleet.getWorkerCount() < recordedFleet.getWorkerIdsCount()) {
+        // A burst can take the leader next, so losses are replicated at once. The next
+        // leader bills an absent worker again unless both records show its return.
+        if (components.fleet.getWorkerCount() < recordedFleet.getWorkerIdsCount()
+                || components.accountant.getHistory().hasUnrecordedChange()) {
             proposeAccounting();
         }
         components.expectedWorkers.removeExpiredLosses(jobsById.values());
@@ -490,7 +508,11 @@ public final class ClusterScheduler implements Scheduler {
                 FleetChanged.newBuilder()
                         .addAllUnreplacedWorkerIds(
                                 components.expectedWorkers.getUnreplacedWorkerIds());
-        components.fleet.getWorkers().forEach(worker -> record.addWorkerIds(worker.id));
+        components
+                .fleet
+                .getWorkers()
+                .forEach(worker -> record.addWorkerIds(worker.id).addWorkerPools(worker.pool));
+        components.accountant.getHistory().exportHistory(record);
         recordedFleet = record.build();
         uncommittedJoins.add(
                 components.fleet.getWorkers().stream()
@@ -513,6 +535,7 @@ public final class ClusterScheduler implements Scheduler {
         outbox.proposeRecord(
                 0,
                 MetadataRecord.newBuilder()
+                        .setRecentRevocations(components.estimator.exportRecentRevocations())
                         .setStatistics(
                                 components
                                         .estimator

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.PoolStatistics;
+import io.spotline.protocol.message.RecentRevocations;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.WorkerState;
@@ -87,6 +88,36 @@ public final class RevocationEstimator {
                 totals.clone().setRecentLossCount(unclassifiedLosses.size());
         statisticsByPool.values().forEach(pool -> statistics.addPools(pool.build()));
         return statistics;
+    }
+
+    public RecentRevocations.Builder exportRecentRevocations() {
+        RecentRevocations.Builder recent =
+                RecentRevocations.newBuilder()
+                        .setWorkerSeconds(recentWorkerSeconds)
+                        .setUnannouncedCount(recentUnannouncedCount);
+        for (Loss loss : unclassifiedLosses) {
+            recent.addLossesBuilder()
+                    .setWorkerId(loss.workerId())
+                    .setPool(loss.pool())
+                    .setIsAnnounced(loss.isAnnounced());
+        }
+        return recent;
+    }
+
+    /** Continues an earlier leader's recent rate. The caller records {@code recent.losses}. */
+    public void importRecentRevocations(RecentRevocations recent) {
+        recentWorkerSeconds = recent.getWorkerSeconds();
+        recentUnannouncedCount = recent.getUnannouncedCount();
+    }
+
+    /** Adds {@code seconds} without a leader, for one worker in each of {@code workerPools}. */
+    public void addLeaderlessTime(List<String> workerPools, double seconds) {
+        totals.setObservedSeconds(totals.getObservedSeconds() + seconds);
+        for (String name : workerPools) {
+            PoolStatistics.Builder pool = getPool(name);
+            pool.setWorkerSeconds(pool.getWorkerSeconds() + seconds);
+        }
+        recentWorkerSeconds += seconds * workerPools.size();
     }
 
     /** {@code isAnnounced} means that a notice came early enough to move the data in use. */

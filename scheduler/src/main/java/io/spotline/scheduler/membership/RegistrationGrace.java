@@ -1,10 +1,15 @@
 package io.spotline.scheduler.membership;
 
 import io.spotline.protocol.message.FleetChanged;
-import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.UnclassifiedLoss;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.estimate.RevocationEstimator;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -19,10 +24,16 @@ public final class RegistrationGrace {
     private static final int BURST_SILENCE_DIVISOR = 10;
 
     private final SchedulerConfig config;
-    private final int inheritedLossCount;
+    private final List<UnclassifiedLoss> inheritedLosses;
     private final Set<Long> awaitedWorkerIds;
+
+    /** The workers that have not registered, whether they are awaited or known to be lost. */
+    private final Map<Long, String> absentPoolsByWorkerId = new LinkedHashMap<>();
+
+    /** The time up to which the previous leader has billed its workers. */
+    private final long billedMicros;
+
     private int returnedWorkerCount;
-    private int lostWorkerCount;
     private long endMicros;
     private long lastReturnMicros;
 
@@ -30,16 +41,25 @@ public final class RegistrationGrace {
     public RegistrationGrace(
             SchedulerConfig config,
             FleetChanged fleet,
-            RevocationStatistics statistics,
+            MetadataRecord statistics,
+            long billedMicros,
             long nowMicros) {
         this.config = config;
         awaitedWorkerIds = new HashSet<>(fleet.getWorkerIdsList());
-        inheritedLossCount = statistics.getRecentLossCount();
+        this.billedMicros = billedMicros;
+        for (int index = 0; index < fleet.getWorkerIdsCount(); index++) {
+            absentPoolsByWorkerId.put(
+                    fleet.getWorkerIds(index),
+                    index < fleet.getWorkerPoolsCount() ? fleet.getWorkerPools(index) : "");
+        }
+        inheritedLosses = new ArrayList<>(statistics.getRecentRevocations().getLossesList());
         endMicros = nowMicros + config.registrationGraceMicros();
     }
 
     /** Returns whether the worker was awaited. */
     public boolean recordRegistration(long workerId, long nowMicros) {
+        absentPoolsByWorkerId.remove(workerId);
+        inheritedLosses.removeIf(loss -> loss.getWorkerId() == workerId);
         if (!awaitedWorkerIds.remove(workerId)) {
             return false;
         }
@@ -54,16 +74,14 @@ public final class RegistrationGrace {
     }
 
     public void recordLoss(long workerId) {
-        if (awaitedWorkerIds.remove(workerId)) {
-            lostWorkerCount++;
-        }
+        awaitedWorkerIds.remove(workerId);
     }
 
     public boolean isOver(long nowMicros) {
         // In the middle of a burst, workers that do not follow the others at once are probably
         // gone.
         boolean hasBurstTakenRest =
-                inheritedLossCount >= 2
+                inheritedLosses.size() >= 2
                         && 3 * returnedWorkerCount >= awaitedWorkerIds.size()
                         && nowMicros - lastReturnMicros
                                 > config.registrationGraceMicros() / BURST_SILENCE_DIVISOR;
@@ -75,11 +93,17 @@ public final class RegistrationGrace {
      */
     public void recordLosses(
             RevocationEstimator estimator, WorkerLifecycle lifecycle, long nowMicros) {
-        for (int count = 0; count < inheritedLossCount; count++) {
-            estimator.recordLoss(nowMicros, 0, "", false);
+        for (UnclassifiedLoss loss : inheritedLosses) {
+            estimator.recordLoss(
+                    nowMicros, loss.getWorkerId(), loss.getPool(), loss.getIsAnnounced());
         }
-        for (int count = 0; count < lostWorkerCount + awaitedWorkerIds.size(); count++) {
-            lifecycle.recordRevocation(0, "", false, "a worker during the change of leader");
-        }
+        absentPoolsByWorkerId.forEach(
+                (workerId, pool) ->
+                        lifecycle.recordRevocation(
+                                workerId,
+                                pool,
+                                false,
+                                billedMicros,
+                                "a worker during the change of leader"));
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.scheduler.membership;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
+import io.spotline.protocol.message.WorkerLoss;
 import io.spotline.scheduler.dispatch.FailureHandler;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.estimate.RevocationEstimator;
@@ -25,7 +26,6 @@ import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.Replicator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -36,9 +36,6 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     private static final long MAX_MOVED_SLOT_MICROS = 10_000_000;
 
     private static final int FORWARDER_COUNT = 4;
-    private static final int MAX_REMEMBERED_LOSSES = 10_000;
-
-    private final LinkedHashMap<Long, Long> lossTimesByWorkerId = new LinkedHashMap<>();
 
     private final Map<Long, JobRun> jobsById;
     private final Fleet fleet;
@@ -99,7 +96,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         long previousId =
                 registration.hasCrash()
                                 && fleet.findWorker(workerId) == null
-                                && !lossTimesByWorkerId.containsKey(workerId)
+                                && !accountant.getHistory().hasLoss(workerId)
                         ? registration.getCrash().getPreviousWorkerId()
                         : workerId;
         WorkerState previous = fleet.findWorker(previousId);
@@ -108,21 +105,23 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         }
         WorkerState worker = fleet.addWorker(registration, outbox.getNowMicros());
         expectedWorkers.recordRegistration(previousId);
-        Long lossMicros = lossTimesByWorkerId.remove(previousId);
-        if (lossMicros != null) {
+        WorkerLoss loss = accountant.getHistory().removeLoss(previousId);
+        if (loss != null) {
             estimator.retractLoss(previousId);
             for (JobRun job : jobsById.values()) {
-                if (job.submittedMicros <= lossMicros) {
+                if (job.submittedMicros <= loss.getLossMicros()) {
                     job.counters.setRevocationCount(
                             Math.max(0, job.counters.getRevocationCount() - 1));
                 }
             }
         }
+        long launchMicros = worker.startMicros - registration.getLaunchMicros();
         accountant.billUnregisteredTime(
                 worker,
-                lossMicros != null
-                        ? lossMicros
-                        : worker.startMicros - registration.getLaunchMicros());
+                job ->
+                        loss != null
+                                ? loss.getBilledMicros()
+                                : Math.max(launchMicros, job.inheritedBillingMicros));
         accountant.updateRates();
         placement.addWorker(worker);
         LeaderMessage.Builder message = outbox.getMessage(worker).setLeaderEpoch(leaderEpoch);
@@ -149,12 +148,9 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                 job.counters.setReleasedWorkerCount(job.counters.getReleasedWorkerCount() + 1);
             }
         } else {
-            recordRevocation(worker.id, worker.pool, isDrained, worker.toString());
-            lossTimesByWorkerId.put(worker.id, outbox.getNowMicros());
+            recordRevocation(
+                    worker.id, worker.pool, isDrained, outbox.getNowMicros(), worker.toString());
             expectedWorkers.recordLoss(worker.id);
-        }
-        if (lossTimesByWorkerId.size() > MAX_REMEMBERED_LOSSES) {
-            lossTimesByWorkerId.pollFirstEntry();
         }
         fleet.removeWorker(worker);
         health.removeWorker(worker);
@@ -170,7 +166,16 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         outbox.discardMessage(worker);
     }
 
-    void recordRevocation(long workerId, String pool, boolean isDrained, String description) {
+    void recordRevocation(
+            long workerId, String pool, boolean isDrained, long billedMicros, String description) {
+        accountant
+                .getHistory()
+                .addLoss(
+                        WorkerLoss.newBuilder()
+                                .setWorkerId(workerId)
+                                .setLossMicros(outbox.getNowMicros())
+                                .setBilledMicros(billedMicros)
+                                .build());
         if (!jobsById.isEmpty()) {
             estimator.recordLoss(outbox.getNowMicros(), workerId, pool, isDrained);
         }

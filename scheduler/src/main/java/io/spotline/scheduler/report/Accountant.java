@@ -18,9 +18,11 @@ import io.spotline.scheduler.state.WorkerState;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Bills worker time to the running jobs, and replicates their counters and history. */
@@ -45,11 +47,18 @@ public final class Accountant {
     private FleetMeter.Charge fleetRate = FleetMeter.Charge.ZERO;
     private double crossZoneFraction;
     private long billedMicros;
+    private final BillingHistory history;
+    private double meanPrice = 1;
 
     public Accountant(Collection<JobRun> jobs, Fleet fleet, Outbox outbox) {
         this.jobs = jobs;
         this.fleet = fleet;
         this.outbox = outbox;
+        history = new BillingHistory(jobs);
+    }
+
+    public BillingHistory getHistory() {
+        return history;
     }
 
     public PriceChanged getPriceRecord(String pool) {
@@ -59,12 +68,16 @@ public final class Accountant {
                 : PriceChanged.newBuilder().setPool(pool).setPrice(1).build();
     }
 
+    /** Returns the mean price of the workers, or that of the last ones if none is registered. */
     public double getMeanPrice() {
-        return fleetRate.priceWeightedSeconds() / Math.max(1, fleet.getWorkerCount());
+        return meanPrice;
     }
 
     private FleetMeter.Charge computeRate(WorkerState worker) {
-        PriceChanged record = getPriceRecord(worker.pool);
+        return computeRate(worker, getPriceRecord(worker.pool));
+    }
+
+    private static FleetMeter.Charge computeRate(WorkerState worker, PriceChanged record) {
         double dollars = record.getPrice() * record.getOnDemandDollarsPerHour() / HOUR_SECONDS;
         return new FleetMeter.Charge(
                 1, worker.slotCount, record.getPrice(), dollars, dollars > 0 ? 1 : 0);
@@ -123,6 +136,7 @@ public final class Accountant {
     }
 
     public void setPrice(PriceChanged record) {
+        history.addReplacedPrice(getPriceRecord(record.getPool()), outbox.getNowMicros());
         pricesByPool.put(record.getPool(), record);
         updateRates();
     }
@@ -134,6 +148,9 @@ public final class Accountant {
         for (WorkerState worker : fleet.getWorkers()) {
             fleetRate = fleetRate.addScaled(computeRate(worker), 1);
             workerCountsByZone.merge(worker.peer.getZone(), 1, Integer::sum);
+        }
+        if (fleet.getWorkerCount() > 0) {
+            meanPrice = fleetRate.priceWeightedSeconds() / fleet.getWorkerCount();
         }
         crossZoneFraction = 0;
         for (int workerCount : workerCountsByZone.values()) {
@@ -156,13 +173,29 @@ public final class Accountant {
     /** Bills the time between the submission of a job and the commit of its record. */
     public void billSubmission(JobRun job) {
         job.startBilling(meter);
-        addCharge(job, job.submittedMicros, fleetRate);
+        job.addCharge(fleetRate, job.getElapsedSeconds(outbox.getNowMicros()) / jobs.size());
     }
 
-    /** Bills the time since {@code sinceMicros} in which a worker ran without being registered. */
-    public void billUnregisteredTime(WorkerState worker, long sinceMicros) {
+    /**
+     * Bills each job for {@code worker} from the time that {@code getStartMicros} returns to the
+     * worker's registration, at the prices and shares of that period.
+     */
+    public void billUnregisteredTime(WorkerState worker, ToLongFunction<JobRun> getStartMicros) {
+        long nowMicros = outbox.getNowMicros();
+        List<BillingHistory.Period> periods =
+                history.listPeriods(
+                        getPriceRecord(worker.pool),
+                        jobs.stream().mapToLong(getStartMicros).reduce(nowMicros, Math::min),
+                        nowMicros);
         for (JobRun job : jobs) {
-            addCharge(job, Math.max(sinceMicros, job.inheritedBillingMicros), computeRate(worker));
+            long startMicros = Math.max(job.submittedMicros, getStartMicros.applyAsLong(job));
+            for (BillingHistory.Period period : periods) {
+                long micros = period.endMicros() - Math.max(startMicros, period.startMicros());
+                if (micros > 0) {
+                    job.addCharge(
+                            computeRate(worker, period.price()), micros / 1e6 / period.jobCount());
+                }
+            }
         }
     }
 
@@ -177,11 +210,6 @@ public final class Accountant {
                 job.addRecomputedMicros(info.getComputeMicros());
             }
         }
-    }
-
-    private void addCharge(JobRun job, long sinceMicros, FleetMeter.Charge rate) {
-        double seconds = Math.max(0, outbox.getNowMicros() - sinceMicros) / 1e6 / jobs.size();
-        job.addCharge(rate, seconds);
     }
 
     public void proposeAccounting(JobRun job) {
