@@ -5,4 +5,4 @@
 - Cause: The formats belong to the engine, not to the job's jar.
 - Fix: Format version 2. An earlier job keeps its records (`FileSplit.usesLegacyRules`, `OutputFormat.withLegacyRules`). It does get the new refusals, repeated `@CO` lines and the corrected indexes.
 - Cost: None.
-- Test: `FormatVersionTest.keepsRecordsOfRelease030`
+- Test: `FormatVersionTest.keepsRecordsOfRelease030`, `ExactRecordsTest.keepsAlignmentsOfLegacyJob`
