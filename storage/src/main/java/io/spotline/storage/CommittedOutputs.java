@@ -1,16 +1,19 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Keeps uploads and exports out of committed outputs. Reads each directory's manifest once. */
-final class CommittedOutputs {
+/**
+ * Keeps uploads, exports and jobs out of committed outputs. Reads each directory's manifest once.
+ */
+public final class CommittedOutputs {
     private final ObjectStore store;
     private final Map<String, Optional<OutputManifest>> manifestsByUri = new HashMap<>();
 
-    CommittedOutputs(ObjectStore store) {
+    public CommittedOutputs(ObjectStore store) {
         this.store = store;
     }
 
@@ -18,13 +21,30 @@ final class CommittedOutputs {
      * Permits writes to {@code outputUri} if it holds {@code manifest}, so an upload can repeat.
      */
     void permitOutput(String outputUri, Optional<OutputManifest> manifest) throws IOException {
-        if (findManifest(outputUri).equals(manifest)) {
-            manifestsByUri.put(outputUri, Optional.empty());
+        if (manifest.isPresent() && findManifest(outputUri).equals(manifest)) {
+            manifestsByUri.put(
+                    StorageUris.isS3Uri(outputUri)
+                            ? outputUri
+                            : StorageUris.formatFileUri(StorageUris.getPath(outputUri).toRealPath())
+                                    + "/",
+                    Optional.empty());
         }
     }
 
     /** Throws {@link OutputConflictException} if writing {@code uri} would change an output. */
-    void checkWritable(String uri) throws IOException {
+    public void checkWritable(String uri) throws IOException {
+        if (StorageUris.isS3Uri(uri)) {
+            checkAncestors(uri);
+        } else {
+            Path file = StorageUris.getPath(uri);
+            Path ancestor = LocalFiles.findExistingAncestor(LocalFiles.getParent(file));
+            checkAncestors(
+                    StorageUris.formatFileUri(
+                            ancestor.toRealPath().resolve(ancestor.relativize(file))));
+        }
+    }
+
+    private void checkAncestors(String uri) throws IOException {
         for (int index = uri.indexOf('/', uri.indexOf("//") + 2);
                 index >= 0;
                 index = uri.indexOf('/', index + 1)) {

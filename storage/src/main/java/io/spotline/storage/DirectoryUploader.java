@@ -4,11 +4,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Uploads local files, several at a time. */
 public final class DirectoryUploader {
+    /**
+     * A glob refuses an output that lacks a file of its manifest. Other tools wait for the marker.
+     */
+    private enum Phase {
+        MANIFESTS,
+        DATA,
+        SUCCESS_MARKERS
+    }
+
     private DirectoryUploader() {}
 
     /**
@@ -37,19 +47,19 @@ public final class DirectoryUploader {
             Globs.checkRegularFile(file);
             if (StorageUris.getFileName(file.uri()).equals(OutputLayout.MANIFEST_NAME)) {
                 String outputUri = file.uri().substring(0, file.uri().lastIndexOf('/') + 1);
-                outputs.permitOutput(
-                        mapUri.apply(outputUri), OutputManifest.findManifest(store, outputUri));
+                Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
+                if (manifest.isPresent()) {
+                    checkListedFiles(store, outputUri, manifest.get());
+                }
+                outputs.permitOutput(mapUri.apply(outputUri), manifest);
             }
         }
         for (ObjectInfo file : files) {
             outputs.checkWritable(mapUri.apply(file.uri()));
         }
-        // A marker states that its directory is complete, so it is uploaded last.
-        for (boolean uploadsMarkers : List.of(false, true)) {
+        for (Phase phase : Phase.values()) {
             ParallelTransfers.transferAll(
-                    files.stream()
-                            .filter(file -> isCompletionMarker(file) == uploadsMarkers)
-                            .toList(),
+                    files.stream().filter(file -> selectPhase(file) == phase).toList(),
                     file -> {
                         store.putFile(mapUri.apply(file.uri()), StorageUris.getPath(file.uri()));
                         if (!store.headObject(file.uri()).equals(file)) {
@@ -61,8 +71,27 @@ public final class DirectoryUploader {
         return files;
     }
 
-    private static boolean isCompletionMarker(ObjectInfo file) {
-        return List.of(OutputLayout.MANIFEST_NAME, OutputExporter.SUCCESS_MARKER_NAME)
-                .contains(StorageUris.getFileName(file.uri()));
+    private static void checkListedFiles(
+            ObjectStore store, String outputUri, OutputManifest manifest) throws IOException {
+        ParallelTransfers.transferFiles(
+                manifest.files(),
+                file -> {
+                    Optional<ObjectInfo> object = store.findObject(outputUri + file.object());
+                    if (object.isPresent()
+                            && !new OutputReader(store).hasContent(object.get(), file)) {
+                        throw new OutputConflictException(
+                                outputUri,
+                                "%s differs from its entry in %s; remove that manifest to upload edited files"
+                                        .formatted(file.object(), OutputLayout.MANIFEST_NAME));
+                    }
+                });
+    }
+
+    private static Phase selectPhase(ObjectInfo file) {
+        return switch (StorageUris.getFileName(file.uri())) {
+            case OutputLayout.MANIFEST_NAME -> Phase.MANIFESTS;
+            case OutputExporter.SUCCESS_MARKER_NAME -> Phase.SUCCESS_MARKERS;
+            default -> Phase.DATA;
+        };
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,11 +37,13 @@ public final class Globs {
     // Files that may be data, and that the glob does not select unless they are in matches too.
     private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
     private final Map<String, Optional<OutputManifest>> manifestsByOutputUri = new HashMap<>();
+    private final Map<String, ListedOutput> listedOutputsByUri = new HashMap<>();
     // Objects in the directories of a committed output that its manifest does not list.
     private final Set<String> unlistedUris = new HashSet<>();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
+    private boolean hasWildcard;
 
     private Globs(ObjectStore store) {
         this.store = store;
@@ -109,6 +112,7 @@ public final class Globs {
     private boolean addAlternative(String glob) throws IOException {
         names = new InputNames(glob);
         hasMatch = false;
+        hasWildcard = !GlobPattern.compileGlob(glob).isLiteral();
         if (StorageUris.isS3Uri(glob)) {
             addMatches("s3://" + StorageUris.getBucket(glob) + "/", StorageUris.getKey(glob));
         } else {
@@ -144,7 +148,12 @@ public final class Globs {
         Optional<ObjectInfo> object =
                 pattern.isLiteral() ? store.findObject(prefix) : Optional.empty();
         if (object.isPresent()) {
-            addFile(prefix, object.get());
+            Listing file =
+                    new Listing(new TreeMap<>(Map.of(prefix, object.get())), new TreeSet<>());
+            if (StorageUris.isS3Uri(prefix)) {
+                addEnclosingOutputs(directoryUri, prefix, /* recursive= */ false, file);
+            }
+            addFile(prefix, Objects.requireNonNull(file.objects().get(prefix)));
             // On S3, an empty object can stand for the directory of the same name.
             if (object.get().length() > 0 || !StorageUris.isS3Uri(prefix)) {
                 return;
@@ -229,7 +238,7 @@ public final class Globs {
     private void addFile(String uri, ObjectInfo object) {
         switch (names.classifyFile(uri, object.length())) {
             case DATA -> {
-                if (unlistedUris.contains(uri)) {
+                if (hasWildcard && unlistedUris.contains(uri)) {
                     omissionCausesByUri.put(
                             uri,
                             "which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard");
@@ -337,8 +346,12 @@ public final class Globs {
             return;
         }
         String pathPrefix = prefix.substring(Math.min(prefix.length(), outputUri.length()));
-        Map<String, ObjectInfo> filesByPath =
-                new OutputReader(store).pinFiles(outputUri, manifest.get(), pathPrefix);
+        ListedOutput output = listedOutputsByUri.get(outputUri);
+        if (output == null) {
+            output = new ListedOutput(store, outputUri, manifest.get());
+            listedOutputsByUri.put(outputUri, output);
+        }
+        Map<String, ObjectInfo> filesByPath = output.pinFiles(pathPrefix);
         for (String name : manifest.get().outputs()) {
             String directoryUri = outputUri + name + "/";
             listing.objects().tailMap(directoryUri).keySet().stream()

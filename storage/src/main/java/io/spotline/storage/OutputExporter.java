@@ -33,8 +33,9 @@ public final class OutputExporter {
      * @param copiedFileCount those that this call has copied
      */
     public record Progress(int presentFileCount, long presentBytes, int copiedFileCount) {
-        Progress addCopy(long length) {
-            return new Progress(presentFileCount + 1, presentBytes + length, copiedFileCount + 1);
+        Progress addFile(long length, int copiedCount) {
+            return new Progress(
+                    presentFileCount + 1, presentBytes + length, copiedFileCount + copiedCount);
         }
     }
 
@@ -84,7 +85,7 @@ public final class OutputExporter {
         }
     }
 
-    /** Returns empty until the export has found files to copy. Thread-safe. */
+    /** Returns empty until the export has listed its destination. Thread-safe. */
     public Optional<Progress> findProgress() {
         return Optional.ofNullable(progress.get());
     }
@@ -96,32 +97,25 @@ public final class OutputExporter {
      */
     public Progress exportFiles() throws IOException {
         Map<String, ObjectInfo> sourcesByPath =
-                new OutputReader(store).pinFiles(outputUri, manifest, "");
+                new OutputReader(store).pinFiles(outputUri, manifest);
         Map<String, ObjectInfo> copiesByPath = claimDestination();
+        progress.set(new Progress(0, 0, 0));
         Set<OutputManifest.Entry> intactFiles = ConcurrentHashMap.newKeySet();
         ParallelTransfers.transferFiles(
                 manifest.files(),
                 file -> {
                     if (isIntactCopy(copiesByPath.get(file.path()), file)) {
                         intactFiles.add(file);
+                        recordFile(file, /* copiedCount= */ 0);
                     }
                 });
         List<OutputManifest.Entry> missingFiles =
                 manifest.files().stream().filter(file -> !intactFiles.contains(file)).toList();
-        Progress start =
-                new Progress(
-                        manifest.files().size() - missingFiles.size(),
-                        manifest.sumLengths()
-                                - missingFiles.stream()
-                                        .mapToLong(OutputManifest.Entry::length)
-                                        .sum(),
-                        0);
         if (!missingFiles.isEmpty()) {
             if (copiesByPath.containsKey(SUCCESS_MARKER_NAME)) {
                 checkClaim();
                 store.deleteObject(prefix + SUCCESS_MARKER_NAME);
             }
-            progress.set(start);
             ParallelTransfers.transferFiles(
                     missingFiles,
                     file -> copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file));
@@ -139,7 +133,7 @@ public final class OutputExporter {
             throw new OutputConflictException(prefix, "it has the manifest of another commit");
         }
         store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]);
-        return findProgress().orElse(start);
+        return findProgress().orElseThrow();
     }
 
     private boolean isIntactCopy(@Nullable ObjectInfo copy, OutputManifest.Entry file)
@@ -158,6 +152,13 @@ public final class OutputExporter {
             checkClaim();
             while (!store.copyObject(source, uri)
                     && !isIntactCopy(store.findObject(uri).orElse(null), file)) {
+                if (!new OutputReader(store).hasContent(source, file)) {
+                    throw new StorageException(
+                            source.uri(),
+                            "output %s is damaged: %s does not have the digest in its manifest"
+                                    .formatted(outputUri, source.uri()),
+                            null);
+                }
                 checkClaim();
                 store.deleteObject(uri);
             }
@@ -167,20 +168,32 @@ public final class OutputExporter {
                 throw e;
             }
         }
+        recordFile(file, /* copiedCount= */ 1);
+    }
+
+    private void recordFile(OutputManifest.Entry file, int copiedCount) {
         progress.updateAndGet(
-                previous -> Objects.requireNonNull(previous).addCopy(source.length()));
+                previous -> Objects.requireNonNull(previous).addFile(file.length(), copiedCount));
+    }
+
+    /** Returns whether the destination still has this export's claim and its success marker. */
+    public boolean isComplete() throws IOException {
+        return hasClaim() && store.findObject(prefix + SUCCESS_MARKER_NAME).isPresent();
+    }
+
+    private boolean hasClaim() throws IOException {
+        try {
+            return Arrays.equals(store.readBytes(prefix + CLAIM_NAME), claim);
+        } catch (ObjectNotFoundException _) {
+            return false;
+        }
     }
 
     /** The destination can have been deleted, and claimed again, while this process was paused. */
     private void checkClaim() throws IOException {
-        try {
-            if (Arrays.equals(store.readBytes(prefix + CLAIM_NAME), claim)) {
-                return;
-            }
-        } catch (ObjectNotFoundException _) {
-            // Reported below.
+        if (!hasClaim()) {
+            throw new OutputConflictException(prefix, "it was deleted during the export");
         }
-        throw new OutputConflictException(prefix, "it was deleted during the export");
     }
 
     private Map<String, ObjectInfo> claimDestination() throws IOException {

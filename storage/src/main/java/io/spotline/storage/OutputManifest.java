@@ -127,9 +127,16 @@ public record OutputManifest(
         if (object.isEmpty() || object.get().length() > MAX_BYTES) {
             return Optional.empty();
         }
-        JsonElement document;
+        String text;
         try (var input = store.openObject(object.get(), 0)) {
-            document = JsonParser.parseString(new String(input.readAllBytes(), UTF_8));
+            text = new String(input.readAllBytes(), UTF_8);
+        }
+        if (!text.contains(FORMAT)) {
+            return Optional.empty();
+        }
+        JsonElement document;
+        try {
+            document = JsonParser.parseString(text);
         } catch (JsonParseException e) {
             throw new StorageException(uri, uri + " is not valid JSON: " + e.getMessage(), e);
         }

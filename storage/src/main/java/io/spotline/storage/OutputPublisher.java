@@ -51,9 +51,17 @@ public final class OutputPublisher {
         // The S3 console represents an empty directory as an object named like the prefix.
         List<ObjectInfo> objects =
                 page.objects().stream().filter(object -> !object.uri().equals(prefix)).toList();
+        for (String uri : page.directoryUris()) {
+            // In a versioned bucket, MinIO also lists a prefix whose objects are all deleted.
+            if (!uri.equals(attemptsPrefix)) {
+                ListPage content = store.listPage(uri, true, null);
+                if (!content.objects().isEmpty() || content.nextToken() != null) {
+                    return true;
+                }
+            }
+        }
         return objects.size() > 1
                 || (objects.size() == 1 && findOrphanedManifest(outputUri).isEmpty())
-                || page.directoryUris().stream().anyMatch(uri -> !uri.equals(attemptsPrefix))
                 || store.findObject(outputUri).filter(_ -> !outputUri.equals(prefix)).isPresent();
     }
 

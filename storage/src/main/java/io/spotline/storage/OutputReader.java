@@ -8,9 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +68,7 @@ public final class OutputReader {
             throw new OutputConflictException(
                     StorageUris.formatFileUri(directory), "it is not an empty directory");
         }
-        Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest, "");
+        Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest);
         try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest, target)) {
             ParallelTransfers.transferFiles(
                     manifest.files(),
@@ -85,36 +83,12 @@ public final class OutputReader {
 
     /** Returns the URI of each of the files of {@code manifest}, after checking that they exist. */
     public List<String> listFileUris(String outputUri, OutputManifest manifest) throws IOException {
-        return pinFiles(outputUri, manifest, "").values().stream().map(ObjectInfo::uri).toList();
+        return pinFiles(outputUri, manifest).values().stream().map(ObjectInfo::uri).toList();
     }
 
-    /** Returns the objects of the files whose paths start with {@code pathPrefix}, by path. */
-    Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest, String pathPrefix)
-            throws IOException {
-        Map<String, ObjectInfo> objectsByUri = new HashMap<>();
-        for (ObjectInfo object : store.listObjects(StorageUris.joinUri(outputUri, ""))) {
-            objectsByUri.put(object.uri(), object);
-        }
-        Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
-        for (OutputManifest.Entry file : manifest.files()) {
-            if (file.path().startsWith(pathPrefix)) {
-                String uri = StorageUris.joinUri(outputUri, file.object());
-                ObjectInfo object = objectsByUri.get(uri);
-                if (object == null || object.length() != file.length()) {
-                    throw new StorageException(
-                            uri,
-                            "output "
-                                    + outputUri
-                                    + " is damaged: "
-                                    + uri
-                                    + " is absent or does not have length="
-                                    + file.length(),
-                            null);
-                }
-                objectsByPath.put(file.path(), object);
-            }
-        }
-        return objectsByPath;
+    /** Returns the objects of all files, by path. */
+    Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest) throws IOException {
+        return new ListedOutput(store, outputUri, manifest).pinFiles("");
     }
 
     /** Reads {@code object}, and returns whether it has the length and digest of {@code entry}. */

@@ -125,6 +125,44 @@ class ExportIT extends WorkerFaultFixture {
         assertCompleteExport();
     }
 
+    @Test
+    void requestReceivesTheResultOfAnExportThatEndedEarlier() throws Exception {
+        holdCopyOfRows();
+        assertThat(requestExport(BUCKET_URI + "/plain").body()).contains("\"is_complete\": false");
+        cluster.storeFaults.releaseAllRequests();
+        waitUntil(
+                "the export has ended",
+                () -> cluster.store.findObject(BUCKET_URI + "/plain/_SUCCESS").isPresent());
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("GET", "/plain/rows/", Action.HOLD_BEFORE));
+
+        assertThat(requestExport(BUCKET_URI + "/plain").body()).contains("\"is_complete\": true");
+    }
+
+    private Launcher.Result submitJob(String outputUri) throws Exception {
+        return launcher.runCommand(
+                "submit",
+                cluster.jobsJar,
+                ObservedJob.class.getName(),
+                "--output=" + outputUri,
+                "--arg=input=" + directory.resolve("rows.tsv"),
+                "--arg=max_bad=1",
+                "--arg=control=" + directory,
+                "--arg=prints_definition=true");
+    }
+
+    @Test
+    void refusesAJobInsideACommittedOutput() throws Exception {
+        assertThat(submitJob(TestCluster.OUTPUT_URI + "/rows/nested").expectExitCode(3).errors())
+                .contains("holds the committed output");
+    }
+
+    @Test
+    void printsOnlyTheJobIdIfTheDefinitionPrints() throws Exception {
+        assertThat(submitJob(BUCKET_URI + "/other").expectExitCode(0).output())
+                .matches("[0-9a-f]{16}\n");
+    }
+
     private HttpResponse<String> requestExport(String destinationUri) throws Exception {
         return sendRequest("POST", "/export", "{\"destination_uri\": \"" + destinationUri + "\"}");
     }
@@ -145,6 +183,7 @@ class ExportIT extends WorkerFaultFixture {
                             .header(
                                     "Authorization",
                                     "Bearer " + cluster.processes.loadCredentials().getApiToken())
+                            .timeout(TIMEOUT)
                             .method(method, HttpRequest.BodyPublishers.ofString(body))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());

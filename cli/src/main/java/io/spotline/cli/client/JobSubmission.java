@@ -18,6 +18,7 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
@@ -58,10 +59,15 @@ public record JobSubmission(Path jar, SubmitRequest request) {
                 SizeLimits.MAX_JAR_BYTES);
         Path workingDirectory = Path.of("").toAbsolutePath();
         StageGraph.Builder graph;
+        // Standard output holds only the command's result, whatever Job.define prints.
+        PrintStream standardOutput = System.out;
+        System.setOut(System.err);
         try (LoadedJob job = JobLoader.loadJob(jar, className, arguments, store)) {
             graph = job.getStageGraph().toBuilder();
         } catch (InvalidJobException e) {
             throw new CommandException(ExitCode.REFUSED, String.valueOf(e.getMessage()));
+        } finally {
+            System.setOut(standardOutput);
         }
         for (Stage.Builder stage : graph.getStagesBuilderList()) {
             String glob = stage.getSource().getGlob();

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeoutException;
 public final class OutputService {
     private static final Duration EXPORT_REPLY_DELAY = Duration.ofSeconds(5);
     private static final int MAX_EXPORT_COUNT = 4;
+    private static final int MAX_KEPT_EXPORT_COUNT = 16;
 
     private record ExportId(String jobId, ExportRequest request) {}
 
@@ -73,21 +74,25 @@ public final class OutputService {
     ExportReport exportFiles(JobReport job, ExportRequest request)
             throws IOException, InterruptedException {
         OutputManifest manifest = readManifest(job, request.getOutputNamesList());
-        Export export = startExport(job, request, manifest);
+        ExportId id = new ExportId(job.getJobId(), request);
         while (true) {
+            Export export = startExport(job, id, manifest);
             try {
-                return describeExport(
-                        manifest,
-                        export.result().get(EXPORT_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS),
-                        true);
+                OutputExporter.Progress progress =
+                        export.result().get(EXPORT_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+                removeExport(id, export);
+                // The destination can have been deleted since the export ended.
+                if (export.exporter().isComplete()) {
+                    return describeExport(manifest, progress, true);
+                }
             } catch (TimeoutException _) {
                 leader.getAppender().confirmLeadership();
-                // A request for a complete export must learn that, however long the listings take.
                 Optional<OutputExporter.Progress> progress = export.exporter().findProgress();
                 if (progress.isPresent()) {
                     return describeExport(manifest, progress.get(), false);
                 }
             } catch (ExecutionException e) {
+                removeExport(id, export);
                 throw switch (e.getCause()) {
                     case OutputConflictException conflict ->
                             ErrorCode.OUTPUT_EXISTS.createException(
@@ -100,18 +105,25 @@ public final class OutputService {
         }
     }
 
-    private synchronized Export startExport(
-            JobReport job, ExportRequest request, OutputManifest manifest)
+    private synchronized void removeExport(ExportId id, Export export) {
+        exportsById.remove(id, export);
+    }
+
+    /** An ended export stays until a request has received its result. */
+    private synchronized Export startExport(JobReport job, ExportId id, OutputManifest manifest)
             throws RequestRefusedException {
-        exportsById.values().removeIf(export -> export.result().isDone());
-        ExportId id = new ExportId(job.getJobId(), request);
         Export export = exportsById.get(id);
         if (export == null) {
-            if (exportsById.size() == MAX_EXPORT_COUNT) {
+            if (exportsById.size() >= MAX_KEPT_EXPORT_COUNT) {
+                exportsById.values().removeIf(other -> other.result().isDone());
+            }
+            if (exportsById.values().stream().filter(other -> !other.result().isDone()).count()
+                    == MAX_EXPORT_COUNT) {
                 throw ErrorCode.LIMIT_EXCEEDED.createException(
                         "the leader runs at most " + MAX_EXPORT_COUNT + " exports at a time");
             }
-            OutputExporter exporter = createExporter(job, request.getDestinationUri(), manifest);
+            OutputExporter exporter =
+                    createExporter(job, id.request().getDestinationUri(), manifest);
             export = new Export(exporter, new FutureTask<>(exporter::exportFiles));
             exportsById.put(id, export);
             leader.startTask(export.result()::run);

@@ -15,10 +15,12 @@ import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.storage.CommittedOutputs;
 import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
@@ -173,6 +175,12 @@ public final class SubmissionPlanner {
         if (new OutputPublisher(store).isOutputPresent(definition.getOutputUri())) {
             throw ErrorCode.OUTPUT_EXISTS.createException(
                     "output " + definition.getOutputUri() + " already exists");
+        }
+        try {
+            new CommittedOutputs(store)
+                    .checkWritable(StorageUris.joinUri(definition.getOutputUri(), "*"));
+        } catch (OutputConflictException e) {
+            throw ErrorCode.OUTPUT_EXISTS.createException(String.valueOf(e.getMessage()));
         }
         long jarGeneration = jars.findGeneration(currentJarGeneration, definition.getJarSha256());
         jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());

@@ -24,6 +24,9 @@ public final class ObservedJob implements Job {
         long delayNanos = 1_000_000 * Long.parseLong(pipeline.getArgument("delay_millis", "0"));
         pipeline.allowBadRecords(Integer.parseInt(pipeline.getArgument("max_bad")), "rejects");
         pipeline.setBroadcastLimit(0);
+        if (Boolean.parseBoolean(pipeline.getArgument("prints_definition", "false"))) {
+            System.out.println("defining");
+        }
         Counter read = pipeline.getCounter("read");
         Counter mapped = pipeline.getCounter("mapped");
         Counter grouped = pipeline.getCounter("grouped");

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -188,6 +189,80 @@ interface ExportContract extends AssembledFilesContract {
         assertThat(Globs.expandGlob(getStore(), getBaseUri() + "out/counts/*1.tsv"))
                 .extracting(ObjectInfo::logicalUri)
                 .containsExactly(getBaseUri() + "out/counts/part-00001.tsv");
+    }
+
+    @Test
+    default void failsARepeatedExportOfADamagedSource() throws IOException {
+        commitOutput("out", 1);
+        ObjectInfo part =
+                Globs.expandGlob(getStore(), getBaseUri() + "out/counts/*1.tsv").getFirst();
+        getStore().putBytes(part.uri(), new byte[(int) part.length()]);
+        exportOutput("out", "plain");
+
+        assertThatThrownBy(() -> exportOutput("out", "plain")).hasMessageContaining("is damaged");
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
+    }
+
+    @Test
+    default void appliesTheManifestToALiteralLastSegment() throws IOException {
+        commitOutput("out", 1);
+        getStore().putBytes(getBaseUri() + "out/counts/part-00001.tsv", new byte[1]);
+        getStore().putBytes(getBaseUri() + "out/counts/extra.tsv", new byte[1]);
+
+        assertThat(
+                        Globs.expandGlob(getStore(), getBaseUri() + "out/c*/part-00001.tsv")
+                                .getFirst()
+                                .uri())
+                .contains("/_parts/");
+        assertThatThrownBy(() -> Globs.expandGlob(getStore(), getBaseUri() + "out/c*/extra.tsv"))
+                .hasMessageContaining("manifest does not list it");
+        assertThat(Globs.expandGlob(getStore(), getBaseUri() + "out/counts/extra.tsv")).hasSize(1);
+    }
+
+    @Test
+    default void uploadsAManifestFirstAndOnlyWithItsOwnFiles(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        Files.createFile(directory.resolve("_SUCCESS"));
+        List<String> uris = new CopyOnWriteArrayList<>();
+        DirectoryUploader.uploadDirectory(
+                getStore(), directory, getBaseUri() + "copy", file -> uris.add(file.uri()));
+        Files.writeString(
+                directory.resolve("counts/part-00001.tsv"), StoreFixtures.formatPart(2, 1));
+
+        assertThat(uris.getFirst()).endsWith("_manifest.json");
+        assertThat(uris.getLast()).endsWith("_SUCCESS");
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), directory, getBaseUri() + "copy", _ -> {}))
+                .hasMessageContaining("differs from its entry");
+    }
+
+    @Test
+    default void refusesAnUploadThroughALinkIntoAnOutput(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory.resolve("out"));
+        Path link = Files.createSymbolicLink(directory.resolve("latest"), Path.of("out/counts"));
+        Path file = Files.writeString(directory.resolve("part-00001.tsv"), "row");
+
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), file, StorageUris.formatFileUri(link), _ -> {}))
+                .isInstanceOf(OutputConflictException.class);
+    }
+
+    @Test
+    default void ignoresAnotherProgramsManifestThatIsNotJson(@TempDir Path directory)
+            throws IOException {
+        Files.writeString(directory.resolve("_manifest.json"), "{}\n{}\n");
+
+        DirectoryUploader.uploadDirectory(getStore(), directory, getBaseUri() + "copy", _ -> {});
+
+        assertThat(getStore().findObject(getBaseUri() + "copy/_manifest.json")).isPresent();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.S3Config;
 import io.spotline.testsupport.MinioServer;
 import java.io.IOException;
@@ -44,6 +45,11 @@ class MinioContractTest extends ObjectStoreContract {
                     .extracting(ObjectVersion::key)
                     .containsExactly("job2", "x/10");
             assertThat(listing.deleteMarkers()).isEmpty();
+
+            store.putBytes("s3://versioned/deleted/rows/part", new byte[1]);
+            client.deleteObject(request -> request.bucket("versioned").key("deleted/rows/part"));
+            assertThat(new OutputPublisher(store).isOutputPresent("s3://versioned/deleted"))
+                    .isFalse();
         }
     }
 
