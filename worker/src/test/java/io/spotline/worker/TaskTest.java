@@ -253,6 +253,28 @@ class TaskTest extends TestCluster {
     }
 
     @Test
+    void releasesTheLeaseOfAJobWhoseJarIsUnreadable() throws Exception {
+        Node node = startNode();
+        runSourceTask(node, 0, LINES);
+        Path link = directory.resolve("cyclic.jar");
+        Files.createSymbolicLink(link, link);
+        changeDefinition(
+                definition ->
+                        definition
+                                .setJobId(JOB_ID + 1)
+                                .setJarSha256("0".repeat(64))
+                                .setJarUri("file://" + link));
+        TaskSpec.Builder task = createSourceTask(0, LINES).toBuilder();
+        task.getKeyBuilder().setJobId(JOB_ID + 1);
+
+        node.session()
+                .sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart).addTasks(task));
+
+        assertThat(awaitFailure(node, FailureKind.FAILURE_KIND_STORE).getFailure().getMessage())
+                .contains(link.toString());
+    }
+
+    @Test
     void secondAttemptReportsItsDigestAndKeepsTheFirstFile() throws Exception {
         Node node = startNode();
         PartitionInfo first = runSourceTask(node, 0, LINES);

@@ -67,13 +67,13 @@ class UsableWorkersTest {
         cluster.replaceLeader();
         cluster.addWorker(1, 1);
         cluster.addWorker(2, 1);
-        cluster.reportEvent(2, WorkerEvent.newBuilder().setStoreReachable(false));
+        cluster.reportEvent(1, WorkerEvent.newBuilder().setStoreReachable(false));
 
         advanceSeconds(60);
 
         assertThat(cluster.createWorkerStatuses())
                 .extracting(WorkerStatus::getDraining)
-                .containsExactly(false, true);
+                .containsExactly(true, false);
     }
 
     @Test

@@ -83,8 +83,12 @@ final class JobInstaller {
         }
     }
 
-    /** Waits while no peer has the jar and this worker does not reach the store. */
+    /**
+     * Waits while no peer has the jar and this worker does not reach the store. The requests are
+     * bounded, because the job's leases keep other jobs from running.
+     */
     private void downloadJar() throws TaskFailedException, IOException {
+        int failureCount = 0;
         while (!downloadFromPeers()) {
             try {
                 if (services.store().isReachable()) {
@@ -92,6 +96,9 @@ final class JobInstaller {
                     return;
                 }
             } catch (StoreUnavailableException e) {
+                if (++failureCount == MAX_DOWNLOAD_COUNT) {
+                    throw e;
+                }
                 LOG.debug("Cannot download the jar from the store", e);
             }
             StoreClient.sleepBeforeRetry("downloading the jar");
