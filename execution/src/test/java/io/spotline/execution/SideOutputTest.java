@@ -417,6 +417,22 @@ class SideOutputTest {
     }
 
     @Test
+    void refusesARejectionByAFunctionThatFindsHeaders() {
+        Job job =
+                pipeline -> {
+                    pipeline.allowBadRecords(10, "rejects");
+                    pipeline.range(1)
+                            .toFile("rows")
+                            .withHeaders(_ -> rejectIf(true, "header"))
+                            .writeText(String::valueOf);
+                };
+
+        assertThatThrownBy(() -> runJob(job))
+                .isInstanceOf(TaskFailedException.class)
+                .hasMessage("it is bad");
+    }
+
+    @Test
     void refusesToSkipARecordWhoseFunctionHasEmitted() {
         Job flatMapJob =
                 pipeline -> {

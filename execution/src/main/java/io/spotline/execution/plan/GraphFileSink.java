@@ -16,6 +16,7 @@ import io.spotline.execution.file.FileOutput.Position;
 import io.spotline.execution.file.RecordEncoder;
 import io.spotline.execution.file.SectionCompressor;
 import io.spotline.execution.operator.NarrowOperators;
+import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.parquet.ParquetFormat;
 import io.spotline.execution.sink.BytesFormat;
@@ -276,7 +277,9 @@ record GraphFileSink<S, T>(
         return dataset.graph
                 .addDataset(
                         kind,
-                        new Operation.Narrow(factory, Operation.State.NONE),
+                        new Operation.Narrow(
+                                factory.withRejection(OperatorContext.Rejection.FORBIDDEN),
+                                Operation.State.NONE),
                         resultType,
                         List.of(dataset.node))
                 .addFunctions(functions.toArray());
