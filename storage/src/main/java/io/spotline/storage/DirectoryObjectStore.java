@@ -106,6 +106,23 @@ final class DirectoryObjectStore implements ObjectStore {
     @Override
     public void close() {}
 
+    static void checkVersion(ObjectInfo object) throws IOException {
+        if (!LocalFiles.isCurrentVersion(object)) {
+            throw new ObjectChangedException(object.uri(), null);
+        }
+    }
+
+    /** Like {@link #putIfAbsent}, with the bytes of {@code input}. */
+    static boolean createObject(String uri, InputStream input) throws IOException {
+        return writeObject(
+                uri,
+                false,
+                temporaryFile -> {
+                    Files.copy(input, temporaryFile);
+                    return temporaryFile;
+                });
+    }
+
     /** Returns whether the object holds the bytes that {@code writer} wrote. */
     private static boolean writeObject(String uri, boolean replace, FileOperation<Path> writer)
             throws IOException {
@@ -193,12 +210,6 @@ final class DirectoryObjectStore implements ObjectStore {
         @Override
         public void close() throws IOException {
             channel.close();
-        }
-
-        private static void checkVersion(ObjectInfo object) throws IOException {
-            if (!LocalFiles.isCurrentVersion(object)) {
-                throw new ObjectChangedException(object.uri(), null);
-            }
         }
     }
 }

@@ -95,8 +95,7 @@ public final class FileLists {
                         .toList());
     }
 
-    private static List<Entry> readList(ObjectStore store, Entry list, String baseUri)
-            throws IOException {
+    static List<Entry> readList(ObjectStore store, Entry list, String baseUri) throws IOException {
         String uri = StorageUris.joinUri(baseUri, list.object());
         byte[] content = store.readBytes(uri);
         if (!HexFormat.of()

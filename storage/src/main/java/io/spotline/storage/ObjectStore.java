@@ -117,13 +117,25 @@ public interface ObjectStore extends AutoCloseable {
 
     /**
      * Creates the object {@code uri} with the bytes of exactly the version {@code source}. Within
-     * one S3 endpoint the server copies them; otherwise they pass through a temporary file.
+     * one S3 endpoint the server copies them; only between two endpoints do they pass through a
+     * temporary file.
      *
      * @return false if an object exists, which stays; it can be this copy after a lost reply
      */
     default boolean copyObject(ObjectInfo source, String uri) throws IOException {
         if (findObject(uri).isPresent()) {
             return false;
+        }
+        if (!StorageUris.isS3Uri(uri)) {
+            try (InputStream input = openObject(source, 0)) {
+                return DirectoryObjectStore.createObject(uri, input);
+            }
+        }
+        if (!StorageUris.isS3Uri(source.uri())) {
+            DirectoryObjectStore.checkVersion(source);
+            putFile(uri, StorageUris.getPath(source.uri()));
+            DirectoryObjectStore.checkVersion(source);
+            return true;
         }
         Path file = Files.createTempFile("spotline-copy-", null);
         try (InputStream input = openObject(source, 0);

@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -66,6 +68,49 @@ public final class OutputPublisher {
     }
 
     /**
+     * Returns whether the job of {@code commit} has published its output, and false if it still
+     * can.
+     *
+     * @throws OutputConflictException if the output URI holds something else
+     */
+    public boolean holdsOutput(OutputCommit commit) throws IOException {
+        // The order matters: another leader can publish between the two checks.
+        if (!isOutputPresent(commit.outputUri())) {
+            return false;
+        }
+        if (!isPublished(commit)) {
+            throw createConflict(commit.outputUri());
+        }
+        return true;
+    }
+
+    /**
+     * Takes every step of a publication but the atomic one. Returns the name of the staging
+     * directory for {@link #publishOutput(OutputCommit, String, BooleanSupplier)}; "" on S3.
+     */
+    public String stageOutput(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
+        if (StorageUris.isS3Uri(outputUri)) {
+            // This enforces the limit on the file count.
+            var _ =
+                    FileLists.expandLists(
+                            store, OutputManifest.createManifest(commit, outputUri), outputUri);
+            return "";
+        }
+        return DirectoryObjectStore.runOperation(
+                outputUri, directory -> stageDirectory(commit, directory));
+    }
+
+    /** Returns whether {@code commit} has parts, and none of them exists among the attempts. */
+    public boolean areAllPartsAbsent(OutputCommit commit) throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
+        Set<String> partUris =
+                listPartUris(attemptsUri, OutputManifest.createManifest(commit, attemptsUri));
+        return !partUris.isEmpty()
+                && Collections.disjoint(partUris, listLengths(attemptsUri).keySet());
+    }
+
+    /**
      * Makes exactly the files of {@code commit} visible, or returns if they already are.
      *
      * @throws OutputConflictException if the output URI holds something else
@@ -75,21 +120,26 @@ public final class OutputPublisher {
      * @throws StoreUnavailableException if the outcome is unknown; call again
      */
     public void publishOutput(OutputCommit commit) throws IOException {
-        publishOutput(commit, () -> false);
+        publishOutput(commit, "", () -> false);
     }
 
     /**
      * As {@link #publishOutput(OutputCommit)}. If a part is absent right after the manifest's PUT,
      * {@code isCurrentLeader} decides: with true, a user is moving the new output, and the
      * publication has succeeded; with false, the manifest may be stale, and is withdrawn.
+     *
+     * @param stagingName from {@link #stageOutput}, or "". That directory is published at most
+     *     once.
      */
-    public void publishOutput(OutputCommit commit, BooleanSupplier isCurrentLeader)
+    public void publishOutput(
+            OutputCommit commit, String stagingName, BooleanSupplier isCurrentLeader)
             throws IOException {
         if (StorageUris.isS3Uri(commit.outputUri())) {
             publishManifest(commit, isCurrentLeader);
         } else {
             DirectoryObjectStore.runOperation(
-                    commit.outputUri(), directory -> publishDirectory(commit, directory));
+                    commit.outputUri(),
+                    directory -> publishDirectory(commit, stagingName, directory));
         }
     }
 
@@ -157,24 +207,21 @@ public final class OutputPublisher {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest parts = OutputManifest.createManifest(commit, outputUri);
-        // The order matters: another leader can publish between the two checks.
-        if (isOutputPresent(outputUri) && !isPublished(outputUri, parts)) {
-            throw new OutputConflictException(outputUri, "it holds objects of another writer");
+        if (holdsOutput(commit)) {
+            return;
         }
         OutputManifest manifest;
         while (true) {
             try {
-                if (isPublished(outputUri, parts)) {
+                if (isPublished(commit)) {
                     return;
                 }
                 manifest = FileLists.expandLists(store, parts, outputUri);
                 checkParts(commit, manifest, outputUri);
-                if (store.putIfAbsent(manifestUri, manifest.encodeJson())
-                        || isPublished(outputUri, manifest)) {
+                if (putManifest(commit, manifest, isCurrentLeader) || isPublished(commit)) {
                     break;
                 }
-                if (store.findObject(manifestUri).isPresent()
-                        && !isPublished(outputUri, manifest)) {
+                if (store.findObject(manifestUri).isPresent() && !isPublished(commit)) {
                     throw new OutputConflictException(
                             outputUri, manifestUri + " has another origin");
                 }
@@ -184,15 +231,39 @@ public final class OutputPublisher {
                 }
             }
         }
-        // While this process was paused before its PUT, another leader may have published the
-        // output and a user deleted it. Then the manifest lists absent parts and is withdrawn.
+        withdrawStaleManifest(commit, manifest, isCurrentLeader);
+    }
+
+    private boolean putManifest(
+            OutputCommit commit, OutputManifest manifest, BooleanSupplier isCurrentLeader)
+            throws IOException {
+        try {
+            return store.putIfAbsent(
+                    OutputLayout.getManifestUri(commit.outputUri()), manifest.encodeJson());
+        } catch (StoreUnavailableException e) {
+            // The PUT may have been applied, and a former leader does not call again.
+            if (!isCurrentLeader.getAsBoolean()) {
+                withdrawStaleManifest(commit, manifest, () -> false);
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * While this process was paused before its PUT, another leader may have published the output
+     * and a user deleted it. Then {@code manifest} lists absent parts.
+     */
+    private void withdrawStaleManifest(
+            OutputCommit commit, OutputManifest manifest, BooleanSupplier isCurrentLeader)
+            throws IOException {
+        String outputUri = commit.outputUri();
         try {
             checkParts(commit, manifest, outputUri);
         } catch (ObjectNotFoundException e) {
             if (isCurrentLeader.getAsBoolean()) {
                 return;
             }
-            Optional<ObjectInfo> version = store.findObject(manifestUri);
+            Optional<ObjectInfo> version = store.findObject(OutputLayout.getManifestUri(outputUri));
             if (version.isPresent()
                     && OutputManifest.findManifest(store, outputUri)
                             .equals(Optional.of(manifest))) {
@@ -229,47 +300,76 @@ public final class OutputPublisher {
         return files.isEmpty() ? Optional.empty() : version;
     }
 
-    private Path publishDirectory(OutputCommit commit, Path outputDirectory) throws IOException {
-        String outputUri = commit.outputUri();
-        String attemptsUri = OutputLayout.getAttemptsUri(outputUri, commit.jobId());
+    /** Returns the name of a complete copy of the output among the job's attempts. */
+    private String stageDirectory(OutputCommit commit, Path outputDirectory) throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
         Path attemptsDirectory = StorageUris.getPath(attemptsUri);
-        OutputManifest parts = OutputManifest.createManifest(commit, attemptsUri);
+        OutputManifest manifest =
+                FileLists.expandLists(
+                        store, OutputManifest.createManifest(commit, attemptsUri), attemptsUri);
+        checkParts(commit, manifest, attemptsUri);
+        // Links, not renames: the attempts stay complete for a concurrent or later leader.
+        try (var staging = new StagingDirectory(attemptsDirectory, manifest, outputDirectory)) {
+            for (OutputManifest.Entry file : manifest.files()) {
+                Files.createLink(
+                        staging.resolveFile(file), attemptsDirectory.resolve(file.object()));
+            }
+            return staging.keepDirectory();
+        }
+    }
+
+    private Path publishDirectory(OutputCommit commit, String stagingName, Path outputDirectory)
+            throws IOException {
+        String outputUri = commit.outputUri();
+        Path attemptsDirectory =
+                StorageUris.getPath(OutputLayout.getAttemptsUri(outputUri, commit.jobId()));
         try {
-            if (!isPublished(outputUri, parts)) {
-                OutputManifest manifest = FileLists.expandLists(store, parts, attemptsUri);
-                checkParts(commit, manifest, attemptsUri);
-                // Links, not renames: the attempts stay complete for a concurrent or later leader.
-                try (var staging =
-                        new StagingDirectory(attemptsDirectory, manifest, outputDirectory)) {
-                    for (OutputManifest.Entry file : manifest.files()) {
-                        Files.createLink(
-                                staging.resolveFile(file),
-                                attemptsDirectory.resolve(file.object()));
-                    }
-                    staging.publishTo(outputDirectory);
-                }
+            if (!isPublished(commit)) {
+                StagingDirectory.renameDirectory(
+                        attemptsDirectory.resolve(
+                                stagingName.isEmpty()
+                                        ? stageDirectory(commit, outputDirectory)
+                                        : stagingName),
+                        outputDirectory);
             }
         } catch (IOException e) {
-            // The order matters: another leader can publish between the two checks.
-            boolean hasContent = LocalFiles.hasContent(outputDirectory);
-            if (!isPublished(outputUri, parts)) {
-                throw hasContent
-                        ? new OutputConflictException(outputUri, "it is not an empty directory")
-                        : e;
+            if (!stagingName.isEmpty() && Files.notExists(attemptsDirectory.resolve(stagingName))) {
+                // On the right volume, only the publication removes it. A user may have moved that.
+                new OutputMarker(outputUri, commit.jobId()).verifyMarker();
+                if (!isPublished(commit) && areAllPartsAbsent(commit)) {
+                    throw new ObjectNotFoundException(
+                            StorageUris.formatFileUri(attemptsDirectory), e);
+                }
+            } else {
+                // The order matters: another leader can publish between the two checks.
+                boolean hasContent = LocalFiles.hasContent(outputDirectory);
+                if (!isPublished(commit)) {
+                    throw hasContent ? createConflict(outputUri) : e;
+                }
             }
         }
         // The leader that renamed may have stopped before its own fsync.
-        LocalFiles.syncPath(LocalFiles.getParent(outputDirectory.toRealPath()));
+        LocalFiles.syncPath(LocalFiles.getParent(StagingDirectory.resolveTarget(outputDirectory)));
         return outputDirectory;
+    }
+
+    private static OutputConflictException createConflict(String outputUri) {
+        return new OutputConflictException(
+                outputUri,
+                StorageUris.isS3Uri(outputUri)
+                        ? "it holds objects of another writer"
+                        : "it is not an empty directory");
     }
 
     /**
      * Returns false if there is no manifest, and throws if there is one of another job. A job that
      * runs again after the restore of a backup finds its own first commit, which stands.
      */
-    private boolean isPublished(String outputUri, OutputManifest expected) throws IOException {
+    private boolean isPublished(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
         Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
-        if (manifest.isPresent() && !manifest.get().jobId().equals(expected.jobId())) {
+        if (manifest.isPresent()
+                && !manifest.get().jobId().equals(HexFormat.of().toHexDigits(commit.jobId()))) {
             throw new OutputConflictException(
                     outputUri,
                     "it holds commit "

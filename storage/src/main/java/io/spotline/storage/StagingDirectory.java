@@ -26,6 +26,7 @@ final class StagingDirectory implements AutoCloseable {
     private final Path root;
     private final OutputManifest manifest;
     private final Set<Path> directories = new LinkedHashSet<>();
+    private boolean isKept;
 
     /** Takes the group and mode of {@code outputDirectory}, if that exists. */
     StagingDirectory(Path parentDirectory, OutputManifest manifest, Path outputDirectory)
@@ -82,14 +83,31 @@ final class StagingDirectory implements AutoCloseable {
 
     /** Adds the manifest and renames. Fails unless {@code directory} is absent or empty. */
     void publishTo(Path directory) throws IOException {
+        sealDirectory();
+        renameDirectory(root, directory);
+    }
+
+    /** Adds the manifest, and returns the name under which this directory outlives the object. */
+    String keepDirectory() throws IOException {
+        sealDirectory();
+        LocalFiles.syncPath(LocalFiles.getParent(root));
+        isKept = true;
+        return String.valueOf(root.getFileName());
+    }
+
+    private void sealDirectory() throws IOException {
         Path manifestFile = root.resolve(OutputLayout.MANIFEST_NAME);
         LocalFiles.sealFile(
                 Files.write(manifestFile, manifest.convertToPlainLayout().encodeJson()));
         for (Path stagedDirectory : directories) {
             LocalFiles.syncPath(stagedDirectory);
         }
+    }
+
+    /** Fails unless {@code directory} is absent or empty. */
+    static void renameDirectory(Path stagedDirectory, Path directory) throws IOException {
         Path target = resolveTarget(directory);
-        Files.move(root, target, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(stagedDirectory, target, StandardCopyOption.ATOMIC_MOVE);
         LocalFiles.syncPath(LocalFiles.getParent(target));
     }
 
@@ -126,6 +144,8 @@ final class StagingDirectory implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        LocalFiles.deleteTree(root);
+        if (!isKept) {
+            LocalFiles.deleteTree(root);
+        }
     }
 }

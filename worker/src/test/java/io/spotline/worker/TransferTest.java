@@ -10,10 +10,14 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.storage.StorageUris;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,12 +55,21 @@ class TransferTest extends TestCluster {
     }
 
     @Test
-    void savesNoCheckpointInAnUnmountedStore() throws Exception {
-        Path hiddenJar = Files.move(getJarFile(), directory.resolve("hidden"));
+    void savesNoCheckpointInAnUnmountedOrForeignStore() throws Exception {
+        Path descriptor = directory.resolve("descriptor");
+        source.session()
+                .sendMessage(
+                        LeaderMessage.newBuilder()
+                                .setStoreIdentity(
+                                        StoreIdentity.newBuilder()
+                                                .setUri(StorageUris.formatFileUri(descriptor))
+                                                .setContent(ByteString.copyFromUtf8("own"))));
+        assertThat(uploadPartition().getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
+        Files.writeString(descriptor, "other");
         assertThat(uploadPartition().getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
         assertThat(directory.resolve("checkpoints")).doesNotExist();
 
-        Files.move(hiddenJar, getJarFile());
+        Files.writeString(descriptor, "own");
         assertThat(uploadPartition().getOutcome()).isEqualTo(TRANSFER_OUTCOME_SUCCEEDED);
     }
 

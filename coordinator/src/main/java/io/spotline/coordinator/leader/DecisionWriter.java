@@ -10,6 +10,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StatePosition;
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TenureStart;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +38,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
     private final MetadataState state;
     private final RecordAppender appender;
     private final DecisionLog log;
+    private StoreIdentity storeIdentity = StoreIdentity.getDefaultInstance();
     private final long tenureId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private NumberedEntry lastEntry = DecisionLog.START;
     private volatile long attemptedNumber;
@@ -76,9 +78,15 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         return leaderEpoch;
     }
 
+    /** Call once the tenure has started. */
+    StoreIdentity getStoreIdentity() {
+        return storeIdentity;
+    }
+
     /** Returns the last entry, and adds the log's state to {@code start} if the member lacks it. */
     private NumberedEntry readLog(TenureStart.Builder start) throws IOException {
         context.registry().verifyGroup(member.getGroup());
+        storeIdentity = context.registry().readIdentity(member.getGroup());
         NumberedEntry last = log.readLastEntry(state.getDecisionNumberHint());
         if (!state.containsPosition(last.getChanges().getPosition())) {
             // A recovered group, or a quorum with outdated disks.

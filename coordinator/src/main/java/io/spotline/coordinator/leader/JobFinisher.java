@@ -1,24 +1,14 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
-import io.spotline.coordinator.submission.ReusedParts;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.RetainedResults;
-import io.spotline.protocol.message.CommittedOutput;
-import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobDefinition;
-import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
-import io.spotline.storage.ObjectChangedException;
-import io.spotline.storage.ObjectNotFoundException;
-import io.spotline.storage.OutputCommit;
-import io.spotline.storage.OutputConflictException;
-import io.spotline.storage.OutputLayout;
-import io.spotline.storage.OutputLimitException;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
@@ -28,12 +18,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class JobFinisher {
     private static final Logger LOG = LoggerFactory.getLogger(JobFinisher.class);
-    private static final Duration PUBLICATION_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration DELETION_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration RETENTION_POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_CONCURRENT_DELETION_COUNT = 4;
-    private static final long CONTENT_OBJECT_ID = 1;
 
     @FunctionalInterface
     private interface Deletion {
@@ -60,7 +45,6 @@ final class JobFinisher {
     private final MetadataState state;
     private final OutputPublisher publisher;
     private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
-    private final Map<Long, String> publicationProblemsByJobId = new ConcurrentHashMap<>();
 
     JobFinisher(Leader leader, LeaderContext context) {
         this.leader = leader;
@@ -69,20 +53,25 @@ final class JobFinisher {
         publisher = new OutputPublisher(context.store());
     }
 
-    /** Returns why the job's publication is being retried. */
-    Optional<String> findPublicationProblem(long jobId) {
-        return Optional.ofNullable(publicationProblemsByJobId.get(jobId));
-    }
-
     /** Starts the work that follows from committed records. A repeated record does no harm. */
     void handleRecords(List<StateRecord> records) {
         for (StateRecord committed : records) {
             MetadataRecord record = committed.getRecord();
             switch (record.getRecordCase()) {
-                case COMMIT_DECIDED -> startTask(committed, job -> publishJob(job, record));
+                case JOB_SUBMITTED ->
+                        startTask(
+                                committed,
+                                job -> leader.getPublisher().markOutput(job.getDefinition()));
+                case COMMIT_DECIDED ->
+                        startTask(
+                                committed,
+                                job ->
+                                        leader.getPublisher()
+                                                .publishJob(job, record.getCommitDecided()));
                 case CHECKPOINT_RELEASED ->
-                        startTask(committed, job -> deleteCheckpoint(job, record));
-                case JOB_ENDED -> startTask(committed, job -> cleanJob(job, record));
+                        startTask(committed, job -> deleteCheckpoint(job.getDefinition(), record));
+                case JOB_ENDED ->
+                        startTask(committed, job -> cleanJob(job.getDefinition(), record));
                 default -> {}
             }
         }
@@ -90,12 +79,11 @@ final class JobFinisher {
 
     @FunctionalInterface
     private interface JobTask {
-        void runTask(JobDefinition job) throws IOException, InterruptedException;
+        void runTask(JobSubmitted job) throws IOException, InterruptedException;
     }
 
     private void startTask(StateRecord decision, JobTask task) {
         state.findActiveSubmission(decision.getRecord().getJobId())
-                .map(JobSubmitted::getDefinition)
                 .ifPresent(
                         job ->
                                 leader.startTask(
@@ -106,117 +94,11 @@ final class JobFinisher {
                                         }));
     }
 
-    private void publishJob(JobDefinition job, MetadataRecord decision)
-            throws IOException, InterruptedException {
-        long jobId = job.getJobId();
-        // A user may have moved or deleted the output of an ended job.
-        if (!state.isJobUnfinished(jobId)) {
-            return;
-        }
-        Optional<Failure> failure = publishOutput(job, decision);
-        JobReport.Builder report =
-                leader.getReporter().createReport(jobId).toBuilder()
-                        .clearStallReason()
-                        .setState(failure.isEmpty() ? JobStates.COMPLETED : JobStates.FAILED);
-        failure.ifPresent(report::setFailure);
-        leader.getAppender()
-                .commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
-        publicationProblemsByJobId.remove(jobId);
-    }
-
-    /** Retries every error after which the output may be published or may still become so. */
-    private Optional<Failure> publishOutput(JobDefinition job, MetadataRecord decision)
-            throws InterruptedException {
-        OutputCommit commit = convertCommit(job, decision);
-        while (true) {
-            try {
-                uploadContents(job, decision);
-                Optional<JobSubmitted> submission = state.findActiveSubmission(commit.jobId());
-                if (submission.isPresent()) {
-                    ReusedParts.copyParts(context.store(), submission.get());
-                }
-                publisher.publishOutput(commit, () -> isLeadingJob(commit.jobId()));
-                return Optional.empty();
-            } catch (OutputConflictException
-                    | OutputLimitException
-                    | ObjectNotFoundException
-                    | ObjectChangedException e) {
-                String message = "cannot publish " + commit.outputUri() + ": " + e.getMessage();
-                return Optional.of(Failure.newBuilder().setMessage(message).build());
-            } catch (IOException e) {
-                String problem = "cannot publish the output; retrying: " + e;
-                if (!Thread.currentThread().isInterrupted()
-                        && publicationProblemsByJobId.put(commit.jobId(), problem) == null) {
-                    leader.getAppender().proposeLogMessage(commit.jobId(), problem);
-                }
-                Thread.sleep(PUBLICATION_RETRY_DELAY);
-            }
-        }
-    }
-
-    /** Uploads the part files whose bytes are in the decision. */
-    private void uploadContents(JobDefinition job, MetadataRecord decision) throws IOException {
-        for (CommittedOutput output : decision.getCommitDecided().getOutputsList()) {
-            if (output.hasContent()) {
-                String uri =
-                        OutputLayout.getAttemptUri(
-                                job.getOutputUri(),
-                                job.getJobId(),
-                                output.getOutputName(),
-                                output.getFileSuffix(),
-                                0,
-                                CONTENT_OBJECT_ID);
-                if (!context.store().putIfAbsent(uri, output.getContent().toByteArray())) {
-                    throw new ObjectChangedException(uri, null);
-                }
-            }
-        }
-    }
-
-    /** Returns whether a quorum confirms this leader, and no leader has ended the job. */
-    private boolean isLeadingJob(long jobId) {
-        try {
-            leader.getAppender().confirmLeadership();
-            return state.isJobUnfinished(jobId);
-        } catch (IOException _) {
-            return false;
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-    }
-
-    private static OutputCommit convertCommit(JobDefinition job, MetadataRecord decision) {
-        return new OutputCommit(
-                job.getOutputUri(),
-                job.getJobId(),
-                decision.getCommitDecided().getOutputsList().stream()
-                        .map(JobFinisher::convertOutput)
-                        .toList());
-    }
-
-    private static OutputCommit.Output convertOutput(CommittedOutput output) {
-        List<OutputCommit.Part> parts =
-                output.hasContent()
-                        ? List.of(
-                                OutputCommit.Part.describeContent(
-                                        CONTENT_OBJECT_ID, output.getContent().toByteArray()))
-                        : IntStream.range(0, output.getObjectIdsCount())
-                                .mapToObj(
-                                        index ->
-                                                new OutputCommit.Part(
-                                                        output.getObjectIds(index),
-                                                        output.getLengths(index),
-                                                        output.getDigests(index)))
-                                .toList();
-        return new OutputCommit.Output(output.getOutputName(), output.getFileSuffix(), parts);
-    }
-
     private void deleteCheckpoint(JobDefinition job, MetadataRecord release)
             throws InterruptedException {
         String directoryUri =
                 StorageUris.joinUri(
-                        job.getCheckpointUri(),
+                        context.layout().getCheckpointUri(job.getJobId()),
                         Integer.toString(release.getCheckpointReleased().getStageIndex()));
         retryDeletion(job, () -> context.store().deletePrefix(directoryUri));
     }
@@ -237,7 +119,12 @@ final class JobFinisher {
                 previousDelay = delay;
             }
             retryDeletion(job, () -> deleteAttempts(job, end));
-            retryDeletion(job, () -> context.store().deletePrefix(job.getCheckpointUri()));
+            retryDeletion(
+                    job,
+                    () ->
+                            context.store()
+                                    .deletePrefix(
+                                            context.layout().getCheckpointUri(job.getJobId())));
         }
         leader.getAppender()
                 .commitProposal(
@@ -277,11 +164,16 @@ final class JobFinisher {
     }
 
     private void deleteAttempts(JobDefinition job, MetadataRecord end) throws IOException {
+        // This store may be a copy, whose original's cluster still uses the attempts.
+        if (!job.getCheckpointUri().equals(context.layout().getCheckpointUri(job.getJobId()))) {
+            return;
+        }
         Optional<MetadataRecord> decision =
                 state.findJob(job.getJobId())
                         .flatMap(found -> found.findRecord(RecordCase.COMMIT_DECIDED));
         if (decision.isPresent()) {
-            publisher.deleteUncommittedAttempts(convertCommit(job, decision.get()));
+            publisher.deleteUncommittedAttempts(
+                    JobPublisher.convertCommit(job, decision.get().getCommitDecided()));
             return;
         }
         // A job loses its commit record when it is cleaned; under release 0.1.0, when it ended.

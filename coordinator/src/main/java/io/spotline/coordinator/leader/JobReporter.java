@@ -220,7 +220,7 @@ final class JobReporter {
                 Objects.requireNonNullElseGet(
                         liveReportsByJobId.get(jobId), () -> createStoredReport(job))
                         .toBuilder();
-        Optional<String> stallReason = leader.getFinisher().findPublicationProblem(jobId);
+        Optional<String> stallReason = leader.getPublisher().findProblem(jobId);
         if (!leader.isStoreReachable()) {
             stallReason = Optional.of(STORE_STALL_REASON);
         }

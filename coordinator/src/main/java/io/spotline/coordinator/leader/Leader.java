@@ -43,6 +43,7 @@ final class Leader {
     private final DecisionWriter decisions;
     private final StoreProbe storeProbe;
     private final JobFinisher finisher;
+    private final JobPublisher publisher;
     private final JobReporter reporter;
     private final TaskLogWriter taskLogs;
     private final Thread appenderThread;
@@ -70,6 +71,7 @@ final class Leader {
         decisions = new DecisionWriter(context, member, appender);
         storeProbe = new StoreProbe(decisions);
         finisher = new JobFinisher(this, context);
+        publisher = new JobPublisher(this, context.store());
         reporter = new JobReporter(this);
         taskLogs =
                 new TaskLogWriter(
@@ -113,7 +115,8 @@ final class Leader {
                         clock,
                         appender,
                         decisions,
-                        context.layout().storeUri());
+                        publisher,
+                        context.layout());
         startLoop(newLoop);
         startTask(() -> GarbageCollector.runCollections(this, context));
         startTask(() -> RetentionService.runExpiry(this));
@@ -187,9 +190,14 @@ final class Leader {
 
     private synchronized void handleStoreReachability(boolean isReachable) {
         notifyAll();
+        postEvent(new SchedulerEvent.StoreReachabilityChanged(isReachable));
+    }
+
+    /** Does nothing before the scheduler has started. */
+    void postEvent(SchedulerEvent event) {
         SchedulerLoop currentLoop = loop;
         if (currentLoop != null) {
-            currentLoop.postEvent(new SchedulerEvent.StoreReachabilityChanged(isReachable));
+            currentLoop.postEvent(event);
         }
     }
 
@@ -273,8 +281,8 @@ final class Leader {
         return decisions;
     }
 
-    JobFinisher getFinisher() {
-        return finisher;
+    JobPublisher getPublisher() {
+        return publisher;
     }
 
     TaskLogWriter getTaskLogs() {

@@ -28,6 +28,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
 import io.spotline.scheduler.Scheduler;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,7 @@ public final class LeaderService {
         } else {
             awaitDecision();
         }
+        leader.getPublisher().awaitMarker(jobId);
         return reporter.findLoggedReport(jobId).orElseThrow();
     }
 
@@ -105,7 +107,11 @@ public final class LeaderService {
                     appender.commitRecord(
                             leader.getClock()
                                     .createRecord(definition.getJobId())
-                                    .setJobSubmitted(pinned));
+                                    .setJobSubmitted(
+                                            pinned.toBuilder()
+                                                    .setHasOutputMarker(
+                                                            !StorageUris.isS3Uri(
+                                                                    definition.getOutputUri()))));
             if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
                 return;
             }

@@ -43,6 +43,7 @@ public final class RecordFeed {
         releaseLoggedRecords();
         for (StateRecord committed : records) {
             if (committed.getSequence() <= deliveredSequence
+                    || committed.getRecord().hasOutputMarked()
                     || committed.getAnnotationCase()
                             != StateRecord.AnnotationCase.ANNOTATION_NOT_SET) {
                 continue;

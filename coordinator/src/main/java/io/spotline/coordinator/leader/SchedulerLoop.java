@@ -1,6 +1,8 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.metadata.RecordRelocator;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.Inventories;
 import io.spotline.protocol.Releases;
@@ -10,6 +12,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.MessageCodec;
@@ -43,9 +46,11 @@ final class SchedulerLoop {
     private final SchedulerConfig config;
     private final MetadataState state;
     private final String storeUri;
+    private final StoreIdentity storeIdentity;
     private final long tenureId;
     private final LeaderClock clock;
     private final RecordAppender appender;
+    private final JobPublisher publisher;
     private final RecordFeed feed;
     private final LeaderMessage invitation;
 
@@ -63,18 +68,25 @@ final class SchedulerLoop {
             LeaderClock clock,
             RecordAppender appender,
             DecisionWriter decisions,
-            String storeUri) {
-        this.storeUri = storeUri;
+            JobPublisher publisher,
+            StoreLayout layout) {
+        this.publisher = publisher;
+        storeUri = layout.storeUri();
+        storeIdentity = decisions.getStoreIdentity();
         this.scheduler = scheduler;
         this.config = config;
         this.state = state;
         tenureId = state.getPosition().getTenureId();
         this.clock = clock;
         this.appender = appender;
+        RecordRelocator relocator = new RecordRelocator(layout);
         feed =
                 new RecordFeed(
                         decisions,
-                        record -> handleEvent(new SchedulerEvent.RecordCommitted(record)));
+                        record ->
+                                handleEvent(
+                                        new SchedulerEvent.RecordCommitted(
+                                                relocator.relocateRecord(record))));
         // runLoop delivers at least these records before the first registration.
         List<MetadataRecord> records =
                 state.getRecordsAfter(0).stream().map(StateRecord::getRecord).toList();
@@ -128,10 +140,17 @@ final class SchedulerLoop {
                             encoder.encodeLocations(addResolvedPosition(workerId, message)));
                 }
             }
-            case SchedulerCommand.ProposeRecords(var records) -> appender.proposeRecords(records);
+            case SchedulerCommand.ProposeRecords(var records) -> proposeRecords(records);
             case SchedulerCommand.LogMessage(long jobId, String message) ->
                     appender.proposeLogMessage(jobId, message);
         }
+    }
+
+    /** A commit is proposed later, once its files have been verified. */
+    private void proposeRecords(List<MetadataRecord> records) {
+        appender.proposeRecords(
+                records.stream().filter(record -> !record.hasCommitDecided()).toList());
+        records.stream().filter(MetadataRecord::hasCommitDecided).forEach(publisher::startDecision);
     }
 
     /** One job start fits in a message, but those of all jobs together may not. */
@@ -183,7 +202,8 @@ final class SchedulerLoop {
         LeaderMessage.Builder firstMessage =
                 LeaderMessage.newBuilder()
                         .setLeaderEpoch(config.leaderEpoch())
-                        .setStoreUri(storeUri);
+                        .setStoreUri(storeUri)
+                        .setStoreIdentity(storeIdentity);
         if (registration.getJobIdsCount() > 0
                 && !state.containsPosition(registration.getResolvedPosition())) {
             // A recovery or a quorum with outdated disks has lost digests from which the worker's

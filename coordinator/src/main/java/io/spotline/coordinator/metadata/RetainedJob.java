@@ -248,7 +248,13 @@ final class RetainedJob {
             case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
             case CHECKPOINT_RELEASED ->
                     new Slot(kind, record.getCheckpointReleased().getStageIndex());
-            case ACCOUNTING, COMMIT_DECIDED, JOB_ENDED, REUSE_CHECKED, DATA_SAVED, DATA_RELEASED ->
+            case ACCOUNTING,
+                    COMMIT_DECIDED,
+                    JOB_ENDED,
+                    OUTPUT_MARKED,
+                    REUSE_CHECKED,
+                    DATA_SAVED,
+                    DATA_RELEASED ->
                     new Slot(kind, 0);
             default -> null;
         };

@@ -2,6 +2,7 @@ package io.spotline.coordinator.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
@@ -11,6 +12,7 @@ import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StorageException;
 import io.spotline.storage.StoreAccessDeniedException;
@@ -81,6 +83,15 @@ public final class GroupRegistry {
         }
         store.setIdentity(group);
         requireConditionalWrites();
+    }
+
+    /** Returns the object by which workers recognize the store of {@code group}. */
+    public StoreIdentity readIdentity(GroupDescriptor group) throws IOException {
+        String uri = layout.getDescriptorUri(group.getGroupEpoch());
+        return StoreIdentity.newBuilder()
+                .setUri(uri)
+                .setContent(ByteString.copyFrom(store.readBytes(uri)))
+                .build();
     }
 
     /** Throws unless the store replies and has the identity of this coordinator's cluster. */

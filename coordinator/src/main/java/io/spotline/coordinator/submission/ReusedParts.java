@@ -1,7 +1,8 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.protocol.RetainedResults;
-import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
@@ -9,26 +10,46 @@ import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StoredFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputCommit;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.PartVerifier.PartId;
 import io.spotline.storage.UnpublishedParts;
-import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The part files that a reused sink left among the attempts of the job that wrote them. */
 public final class ReusedParts {
     private ReusedParts() {}
 
-    /** Adds the parts of all reused sinks to the attempts of {@code job}. */
-    public static void copyParts(ObjectStore store, JobSubmitted job) throws IOException {
-        JobDefinition definition = job.getDefinition();
+    /** Returns the attempts URI that holds each part of {@code commit} that {@code job} reuses. */
+    public static Map<PartId, String> findSourceUris(JobSubmitted job, CommitDecided commit) {
+        Map<PartId, String> sourceUrisByPart = new HashMap<>();
         for (int index = 0; index < job.getResumption().getStagesCount(); index++) {
             Stage plan = job.getGraph().getStages(index);
             StageResult result = job.getResumption().getStages(index).getResult();
-            if (RetainedResults.isSink(plan) && result.hasCompletion()) {
-                describeParts(store, plan, result)
-                        .copyParts(definition.getOutputUri(), definition.getJobId());
+            if (!RetainedResults.isSink(plan) || !result.hasCompletion()) {
+                continue;
+            }
+            StoredFiles files = result.getStoredFiles();
+            String sourceUri =
+                    OutputLayout.getAttemptsUri(files.getPrefixUri(), files.getOwnerJobId());
+            CommittedOutput output =
+                    commit.getOutputsList().stream()
+                            .filter(
+                                    candidate ->
+                                            candidate.getOutputName().equals(plan.getOutputName()))
+                            .findAny()
+                            .orElseThrow();
+            for (int partIndex = 0; partIndex < output.getObjectIdsCount(); partIndex++) {
+                // A part that has been rebuilt has another object id.
+                if (output.getObjectIds(partIndex)
+                        == result.getCompletion().getObjectIds(partIndex)) {
+                    sourceUrisByPart.put(new PartId(plan.getOutputName(), partIndex), sourceUri);
+                }
             }
         }
+        return sourceUrisByPart;
     }
 
     static UnpublishedParts describeParts(ObjectStore store, Stage sink, StageResult result) {

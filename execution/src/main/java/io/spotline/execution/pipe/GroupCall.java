@@ -55,6 +55,7 @@ final class GroupCall implements CommandCall {
     private final CommandDirectory directory;
     private final Map<String, Object> fileKeysByInputName = new HashMap<>();
     private final Map<ChecksummedFile, FileChannel> channelsByInputFile = new LinkedHashMap<>();
+    private final OutputFileChecksums outputChecksums = new OutputFileChecksums();
     private final List<Closeable> openInputs = new ArrayList<>();
     private final List<Closeable> openOutputs = new ArrayList<>();
     private @Nullable ChecksummedFile standardInput;
@@ -121,6 +122,8 @@ final class GroupCall implements CommandCall {
             runFileAction(this::verifyInputFiles);
             throw context.recordFailure(key, failure);
         }
+        List<Path> outputPaths = listOutputFiles().stream().map(this::resolveFile).toList();
+        runFileAction(() -> outputChecksums.scanFiles(outputPaths));
         runFileAction(this::verifyInputFiles);
     }
 
@@ -164,7 +167,7 @@ final class GroupCall implements CommandCall {
         runFileAction(
                 () ->
                         SourceReader.readFile(
-                                () -> Files.newInputStream(path),
+                                () -> outputChecksums.openFile(path),
                                 Files.size(path),
                                 description,
                                 format,
@@ -179,7 +182,7 @@ final class GroupCall implements CommandCall {
                         () ->
                                 fileName.equals(STANDARD_STREAM)
                                         ? directory.getStandardOutput().openStream()
-                                        : Files.newInputStream(resolveOutputFile(fileName)));
+                                        : outputChecksums.openFile(resolveOutputFile(fileName)));
         openOutputs.add(file);
         return new BufferedInputStream(
                 new FilterInputStream(file) {

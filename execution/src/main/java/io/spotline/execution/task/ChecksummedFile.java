@@ -31,6 +31,19 @@ public final class ChecksummedFile {
         this.path = path;
     }
 
+    /** Computes the checksums of a file that another process has written. */
+    public static ChecksummedFile scanFile(Path path) throws IOException {
+        ChecksummedFile file = new ChecksummedFile(path);
+        byte[] buffer = new byte[BLOCK_BYTES];
+        try (InputStream input = Files.newInputStream(path)) {
+            for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
+                file.updateChecksums(buffer, 0, byteCount);
+                file.length = file.getLength() + byteCount;
+            }
+        }
+        return file;
+    }
+
     public Path getPath() {
         return path;
     }

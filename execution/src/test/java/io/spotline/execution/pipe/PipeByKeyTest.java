@@ -150,6 +150,22 @@ class PipeByKeyTest {
         assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
     }
 
+    @Test
+    void reportsDamagedOutputFileAsFaultOfWorker() {
+        TaskFailedException failure =
+                catchFailure(
+                        createScript("printf 31 >depth; printf %s \"$PWD/depth\""),
+                        (_, _, call, _) -> {
+                            call.runCommand();
+                            byte[] path = call.openFile("-").readAllBytes();
+                            Files.writeString(Path.of(new String(path, UTF_8)), "71");
+                            call.openFile("depth").readAllBytes();
+                        });
+
+        assertThat(failure).hasMessageContaining("is damaged");
+        assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", ".", "../stdout", "a/../../b", "/tmp/values"})
     void rejectsFileNameOutsideWorkingDirectory(String fileName) {

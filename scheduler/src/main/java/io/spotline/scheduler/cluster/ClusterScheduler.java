@@ -20,6 +20,7 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.policy.CopyPolicy;
+import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.report.CapacityCheck;
 import io.spotline.scheduler.report.JobReports;
 import io.spotline.scheduler.state.JobRun;
@@ -318,6 +319,7 @@ public final class ClusterScheduler implements Scheduler {
             case JOB_ENDED -> endJob(job);
             case REUSE_CHECKED -> components.reuser.applyCheck(job, record.getReuseChecked());
             case JOB_SUBMITTED,
+                    OUTPUT_MARKED,
                     DATA_SAVED,
                     DATA_RELEASED,
                     PRICE_CHANGED,
@@ -423,7 +425,9 @@ public final class ClusterScheduler implements Scheduler {
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
                 components.stalls.updateStallReason(job);
             }
-            components.progress.proposeRecords(job, components.divisions::promoteRuns);
+            if (!PartRebuilder.isRebuilding(job)) {
+                components.progress.proposeRecords(job, components.divisions::promoteRuns);
+            }
             if (!job.isEnding && !job.reuse.isAwaitingFiles && job.awaitedJob == null) {
                 activeJobs.add(job);
                 if (hasEnoughWorkers) {

@@ -37,6 +37,16 @@ public final class PartRebuilder {
         lineage.propagateChanges();
     }
 
+    /** Returns whether {@code job} has completed its stages, but cannot propose its commit yet. */
+    public static boolean isRebuilding(JobRun job) {
+        return !job.isEnding
+                && job.completionMicros.size() == job.usedStageCount
+                && !job.stages.stream()
+                        .filter(StageRun::isSink)
+                        .flatMap(stage -> stage.partitions.stream())
+                        .allMatch(Partition::isAvailable);
+    }
+
     /** The stored segments may be lost too, or belong to the job that this one resumes. */
     private void discardSegments(StageRun stage) {
         for (Partition partition : stage.partitions) {

@@ -164,6 +164,7 @@ public final class JobRun {
         this.reuse = new JobReuse(submission.getResumption());
         JobStart.Builder start =
                 JobStart.newBuilder()
+                        .setHasOutputMarker(submission.getHasOutputMarker())
                         .setDefinition(submission.getDefinition())
                         .setGraph(graph)
                         .setIdleTimeoutSeconds(submission.getOptions().getIdleTimeoutSeconds())

@@ -13,6 +13,7 @@ import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
+import io.spotline.storage.OutputMarker;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StorageException;
@@ -140,6 +141,21 @@ class DirectoryContractTest extends ObjectStoreContract {
 
         assertThat((int) Files.getAttribute(output, "unix:mode") & 07777).isEqualTo(02750);
         assertThat((int) Files.getAttribute(copy, "unix:mode") & 07777).isEqualTo(0700);
+    }
+
+    @Test
+    void publishesAStagedOutputOnceAlthoughItIsMoved() throws IOException {
+        var publisher = new OutputPublisher(store);
+        new OutputMarker(base + "out", 1).createMarker();
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        String stagingName = publisher.stageOutput(commit);
+        publisher.publishOutput(commit, stagingName, () -> true);
+        Files.move(StorageUris.getPath(base + "out"), StorageUris.getPath(base + "moved"));
+
+        publisher.publishOutput(commit, stagingName, () -> true);
+
+        assertThat(StorageUris.getPath(base + "out")).doesNotExist();
+        assertOutput(base + "moved", 1);
     }
 
     private List<String> listEntryByEntry(boolean recursive) throws IOException {

@@ -21,7 +21,10 @@ import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.OutputReader;
+import io.spotline.storage.PartVerifier;
+import io.spotline.storage.PartVerifier.PartId;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
@@ -32,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -498,6 +502,61 @@ abstract class ObjectStoreContract implements ExportContract {
         assertThatThrownBy(() -> finishJob(store, commit))
                 .isInstanceOf(OutputConflictException.class);
         assertThat(store.findObject(OutputLayout.getManifestUri(base + "out"))).isEmpty();
+    }
+
+    @Test
+    void copiesReusedPartsAndFindsTheDamagedOnes() throws IOException {
+        OutputCommit source = writeAttempts(store, base + "old", 1);
+        store.putBytes(
+                OutputLayout.getAttemptUri(base + "old", 1, "counts", ".tsv", 1, 8),
+                formatPart(2, 1).getBytes(UTF_8));
+        store.deleteObject(OutputLayout.getAttemptUri(base + "old", 1, "counts", ".tsv", 2, 7));
+        List<PartId> parts =
+                IntStream.range(0, 3).mapToObj(index -> new PartId("counts", index)).toList();
+        String sourceUri = OutputLayout.getAttemptsUri(base + "old", 1);
+
+        List<PartId> damagedParts =
+                new PartVerifier(
+                                store,
+                                new OutputCommit(base + "new", 2, source.outputs()),
+                                parts.stream()
+                                        .collect(Collectors.toMap(part -> part, _ -> sourceUri)))
+                        .findDamagedParts();
+
+        assertThat(damagedParts).isEqualTo(parts.subList(1, 3));
+        assertThat(
+                        store.readBytes(
+                                OutputLayout.getAttemptUri(
+                                        base + "new", 2, "counts", ".tsv", 0, 9)))
+                .asString(UTF_8)
+                .isEqualTo(formatPart(1, 0));
+    }
+
+    @Test
+    void formerLeaderWithdrawsManifestAfterLostReply() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a stale rename finds no source directory");
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        var staleStore =
+                (ObjectStore)
+                        Proxy.newProxyInstance(
+                                getClass().getClassLoader(),
+                                new Class<?>[] {ObjectStore.class},
+                                (_, method, arguments) -> {
+                                    if (method.getName().equals("putIfAbsent")) {
+                                        store.deletePrefix(base + "out");
+                                        method.invoke(store, arguments);
+                                        throw new StoreUnavailableException(base, null);
+                                    }
+                                    try {
+                                        return method.invoke(store, arguments);
+                                    } catch (InvocationTargetException e) {
+                                        throw e.getCause();
+                                    }
+                                });
+
+        assertThatThrownBy(() -> new OutputPublisher(staleStore).publishOutput(commit))
+                .isInstanceOf(IOException.class);
+        assertThat(store.listObjects(base)).isEmpty();
     }
 
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {

@@ -148,7 +148,7 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     @Override
     public OutputStore getOutputStore() {
-        return new JobOutputStore(services.store(), job.getDefinition());
+        return job.createOutputStore();
     }
 
     @Override

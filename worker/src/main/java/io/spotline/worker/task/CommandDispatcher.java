@@ -103,6 +103,9 @@ public final class CommandDispatcher {
     }
 
     public void applyCommands(LeaderMessage message) {
+        if (message.hasStoreIdentity()) {
+            services.store().setIdentity(message.getStoreIdentity());
+        }
         if (!message.getStoreUri().isEmpty()) {
             context.loop()
                     .scheduleAction(JOB_START_DELAY, () -> checkStoreIfIdle(message.getStoreUri()));

@@ -3,10 +3,12 @@ package io.spotline.worker.task;
 import io.spotline.execution.OutputStore;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputMarker;
 import java.io.IOException;
 
-/** Gives a job's tasks access to its attempts directory. */
-record JobOutputStore(StoreClient client, JobDefinition job) implements OutputStore {
+/** Gives a job's tasks access to its attempts directory, while that is on the right volume. */
+record JobOutputStore(StoreClient client, JobDefinition job, boolean hasMarker)
+        implements OutputStore {
     @Override
     public String getAttemptsUri() {
         return OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId());
@@ -22,10 +24,20 @@ record JobOutputStore(StoreClient client, JobDefinition job) implements OutputSt
         client.callUntilAvailable(adaptCall(call));
     }
 
-    private static StoreClient.StoreCall<Boolean> adaptCall(Call call) {
-        return store -> {
-            call.callStore(store);
-            return true;
-        };
+    private void verifyMarker() throws IOException {
+        if (hasMarker) {
+            new OutputMarker(job.getOutputUri(), job.getJobId()).verifyMarker();
+        }
+    }
+
+    private StoreClient.StoreCall<Boolean> adaptCall(Call call) {
+        return store ->
+                StoreClient.callChecked(
+                        store,
+                        this::verifyMarker,
+                        _ -> {
+                            call.callStore(store);
+                            return true;
+                        });
     }
 }

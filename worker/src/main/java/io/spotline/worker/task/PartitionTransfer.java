@@ -12,10 +12,8 @@ import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
-import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
@@ -169,9 +167,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         services.store()
                 .callOnce(
                         store -> {
-                            requireMountedStore(store);
                             store.putFile(uri, partition.getPath());
-                            requireMountedStore(store);
                             return uri;
                         });
         // The file may have been damaged while the store delayed the upload.
@@ -243,7 +239,6 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         return services.store()
                 .callOnce(
                         store -> {
-                            requireMountedStore(store);
                             store.downloadFile(
                                     transfer.getObjectUri().isEmpty()
                                             ? getCheckpointUri(transfer.getObjectId())
@@ -251,16 +246,6 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                     file);
                             return transfer.getComputeMicros();
                         });
-    }
-
-    /** A bare mount point accepts writes, but lacks the jar that the store keeps for the job. */
-    private void requireMountedStore(ObjectStore store) throws IOException {
-        String jarUri = job.getDefinition().getJarUri();
-        if (!StorageUris.isS3Uri(jarUri) && store.findObject(jarUri).isEmpty()) {
-            throw new StoreUnavailableException(
-                    jarUri,
-                    new IOException("the job's jar is absent; check that the store is mounted"));
-        }
     }
 
     private String getCheckpointUri(long objectId) {

@@ -186,7 +186,7 @@ final class SourceInput {
             long startNanos = System.nanoTime();
             try {
                 int byteCount =
-                        store.callOnce(
+                        store.readPinned(
                                 objects -> {
                                     if (remainder == null) {
                                         remainder = objects.openObject(object, remainderOffset);

@@ -1,8 +1,10 @@
 package io.spotline.worker.task;
 
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageException;
 import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.EventSink;
@@ -31,16 +33,55 @@ public final class StoreClient implements AutoCloseable {
     private final ObjectStore store;
     private final AtomicReference<@Nullable String> clusterUri = new AtomicReference<>();
     private volatile boolean isReachable = true;
+    private volatile @Nullable StoreIdentityCheck identityCheck;
 
     @FunctionalInterface
     interface StoreCall<T> {
         T callStore(ObjectStore store) throws IOException;
     }
 
+    @FunctionalInterface
+    interface StoreCheck {
+        void checkStore() throws IOException;
+    }
+
     public StoreClient(WorkerLoop loop, EventSink events) {
         this.loop = loop;
         this.events = events;
         store = ObjectStores.createDefault();
+    }
+
+    /** From now on, a store without {@code identity} is unavailable. */
+    void setIdentity(StoreIdentity identity) {
+        StoreIdentityCheck check = identityCheck;
+        if (check == null || !check.hasIdentity(identity)) {
+            identityCheck = new StoreIdentityCheck(identity);
+        }
+    }
+
+    private void verifyIdentity() throws IOException {
+        StoreIdentityCheck check = identityCheck;
+        if (check != null) {
+            check.verifyStore(store);
+        }
+    }
+
+    /**
+     * Runs {@code check} on both sides of {@code call}, because a directory can be unmounted during
+     * it. A failed check replaces the outcome of the call.
+     */
+    static <T> T callChecked(ObjectStore store, StoreCheck check, StoreCall<T> call)
+            throws IOException {
+        check.checkStore();
+        T result;
+        try {
+            result = call.callStore(store);
+        } catch (IOException e) {
+            check.checkStore();
+            throw e;
+        }
+        check.checkStore();
+        return result;
     }
 
     public boolean isReachable() {
@@ -81,6 +122,23 @@ public final class StoreClient implements AutoCloseable {
 
     /** Runs {@code call}. If it fails, checks for an outage of the cluster's store. */
     <T> T callOnce(StoreCall<T> call) throws IOException {
+        return runCall(_ -> callChecked(store, this::verifyIdentity, call));
+    }
+
+    /** Like {@link #callOnce}, for a read of a pinned version, which no other store can satisfy. */
+    <T> T readPinned(StoreCall<T> call) throws IOException {
+        return runCall(
+                _ -> {
+                    try {
+                        return call.callStore(store);
+                    } catch (StorageException e) {
+                        verifyIdentity();
+                        throw e;
+                    }
+                });
+    }
+
+    private <T> T runCall(StoreCall<T> call) throws IOException {
         // A thread that the S3 client starts must not inherit a job's class loader.
         Thread thread = Thread.currentThread();
         ClassLoader callerLoader = thread.getContextClassLoader();
@@ -170,6 +228,7 @@ public final class StoreClient implements AutoCloseable {
 
     private boolean probeStore(String uri) {
         try {
+            verifyIdentity();
             store.findObject(uri);
             return true;
         } catch (IOException | IllegalArgumentException e) {

@@ -423,12 +423,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                         stage.getFileSuffix(),
                         spec.getKey().getPartitionIndex(),
                         spec.getAttemptId());
-        services.store()
-                .callUntilAvailable(
-                        store -> {
-                            store.putFile(uri, outputFile);
-                            return uri;
-                        });
+        job.createOutputStore().callUntilAvailable(store -> store.putFile(uri, outputFile));
         // Each retry reads the file again, so only a check after the upload covers the stored
         // bytes.
         PartFiles.verifyPart(outputFile, info);

@@ -213,6 +213,10 @@ final class WorkerJob {
         return start.getDefinition();
     }
 
+    JobOutputStore createOutputStore() {
+        return new JobOutputStore(services.store(), getDefinition(), start.getHasOutputMarker());
+    }
+
     Stage getStage(int stageIndex) {
         return start.getGraph().getStages(stageIndex);
     }

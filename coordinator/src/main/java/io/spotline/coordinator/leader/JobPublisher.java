@@ -1,0 +1,364 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.submission.ReusedParts;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.CommittedOutput;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectNotFoundException;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.OutputCommit;
+import io.spotline.storage.OutputConflictException;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputLimitException;
+import io.spotline.storage.OutputMarker;
+import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.PartVerifier;
+import io.spotline.storage.PartVerifier.PartId;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Decides a commit that the scheduler proposes once its files are verified and staged, and
+ * publishes it once it is in the decision log. Until the decision, the job can be cancelled or
+ * rebuild parts.
+ */
+final class JobPublisher {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MARKER_POLL_INTERVAL = Duration.ofMillis(2);
+    private static final long CONTENT_OBJECT_ID = 1;
+
+    /** Bounds the rebuilds of parts that workers keep writing to another store. */
+    private static final int MAX_REJECTION_COUNT = 10;
+
+    @FunctionalInterface
+    private interface Step {
+        void runStep() throws IOException, InterruptedException;
+    }
+
+    private final Leader leader;
+    private final ObjectStore store;
+    private final OutputPublisher publisher;
+    private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
+    private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
+
+    /** The jobs whose commit this leader has decided, and that no leader has tried to publish. */
+    private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
+
+    JobPublisher(Leader leader, ObjectStore store) {
+        this.leader = leader;
+        this.store = store;
+        publisher = new OutputPublisher(store);
+    }
+
+    /** Returns why the job's verification or publication is being retried. */
+    Optional<String> findProblem(long jobId) {
+        return Optional.ofNullable(problemsByJobId.get(jobId));
+    }
+
+    /** Creates the marker once: a later leader could find a bare mount point there. */
+    void markOutput(JobDefinition job) throws IOException, InterruptedException {
+        if (needsMarker(job.getJobId())) {
+            retryStep(
+                    job,
+                    () -> {
+                        new OutputMarker(job.getOutputUri(), job.getJobId()).createMarker();
+                        leader.getAppender()
+                                .commitRecord(
+                                        leader.getClock()
+                                                .createRecord(job.getJobId())
+                                                .setOutputMarked(true));
+                    });
+        }
+    }
+
+    /** Returns once {@link #markOutput} has succeeded, or after {@link #MARKER_TIMEOUT}. */
+    void awaitMarker(long jobId) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (needsMarker(jobId) && System.nanoTime() - startNanos < MARKER_TIMEOUT.toNanos()) {
+            Thread.sleep(MARKER_POLL_INTERVAL);
+        }
+    }
+
+    private boolean needsMarker(long jobId) {
+        return leader.getState()
+                .findJob(jobId)
+                .filter(
+                        job ->
+                                !job.isEnded()
+                                        && job.getSubmission()
+                                                .getJobSubmitted()
+                                                .getHasOutputMarker())
+                .filter(job -> job.findRecord(RecordCase.OUTPUT_MARKED).isEmpty())
+                .isPresent();
+    }
+
+    /** Starts to verify a {@code commit_decided} record that the scheduler has proposed. */
+    void startDecision(MetadataRecord proposal) {
+        leader.getState()
+                .findActiveSubmission(proposal.getJobId())
+                .ifPresent(
+                        job ->
+                                leader.startTask(
+                                        () ->
+                                                retryStep(
+                                                        job.getDefinition(),
+                                                        () ->
+                                                                decideCommit(
+                                                                        job,
+                                                                        proposal
+                                                                                .getCommitDecided()))));
+    }
+
+    private void decideCommit(JobSubmitted submission, CommitDecided proposal)
+            throws IOException, InterruptedException {
+        JobDefinition job = submission.getDefinition();
+        OutputCommit commit = convertCommit(job, proposal);
+        CommitDecided.Builder decision = proposal.toBuilder().setIsVerified(true);
+        verifyMarker(submission);
+        if (!publisher.holdsOutput(commit)) {
+            List<PartId> damagedParts = findDamagedParts(submission, proposal);
+            verifyMarker(submission);
+            if (!damagedParts.isEmpty()) {
+                rejectCommit(job, damagedParts);
+                return;
+            }
+            if (!submission.getHasOutputMarker() && !StorageUris.isS3Uri(job.getOutputUri())) {
+                new OutputMarker(job.getOutputUri(), job.getJobId()).createMarker();
+            }
+            try {
+                decision.setStagingName(publisher.stageOutput(commit));
+            } catch (ObjectNotFoundException | ObjectChangedException e) {
+                throw new IOException(
+                        "a part changed after its verification: " + e.getMessage(), e);
+            }
+            verifyMarker(submission);
+        }
+        unpublishedJobIds.add(job.getJobId());
+        leader.getAppender()
+                .proposeRecords(
+                        List.of(
+                                leader.getClock()
+                                        .createRecord(job.getJobId())
+                                        .setCommitDecided(decision)
+                                        .build()));
+        rejectionCountsByJobId.remove(job.getJobId());
+    }
+
+    private static void verifyMarker(JobSubmitted submission) throws IOException {
+        JobDefinition job = submission.getDefinition();
+        if (submission.getHasOutputMarker()) {
+            new OutputMarker(job.getOutputUri(), job.getJobId()).verifyMarker();
+        }
+    }
+
+    /** First uploads the part files whose bytes are in {@code proposal}, and copies reused ones. */
+    private List<PartId> findDamagedParts(JobSubmitted submission, CommitDecided proposal)
+            throws IOException {
+        JobDefinition job = submission.getDefinition();
+        for (CommittedOutput output : proposal.getOutputsList()) {
+            if (output.hasContent()) {
+                String uri =
+                        OutputLayout.getAttemptUri(
+                                job.getOutputUri(),
+                                job.getJobId(),
+                                output.getOutputName(),
+                                output.getFileSuffix(),
+                                0,
+                                CONTENT_OBJECT_ID);
+                if (!store.putIfAbsent(uri, output.getContent().toByteArray())) {
+                    throw new ObjectChangedException(uri, null);
+                }
+            }
+        }
+        return new PartVerifier(
+                        store,
+                        convertCommit(job, proposal),
+                        ReusedParts.findSourceUris(submission, proposal))
+                .findDamagedParts();
+    }
+
+    private void rejectCommit(JobDefinition job, List<PartId> damagedParts)
+            throws IOException, InterruptedException {
+        String problem =
+                "%d files of the output are absent or damaged, such as partition %d of \"%s\""
+                        .formatted(
+                                damagedParts.size(),
+                                damagedParts.getFirst().partitionIndex(),
+                                damagedParts.getFirst().outputName());
+        if (rejectionCountsByJobId.merge(job.getJobId(), 1, Integer::sum) > MAX_REJECTION_COUNT) {
+            failJob(
+                    job,
+                    problem + ", also after rebuilds; check that all workers use the same store");
+            return;
+        }
+        leader.getAppender().proposeLogMessage(job.getJobId(), problem + "; rebuilding them");
+        leader.postEvent(
+                new SchedulerEvent.CommitRejected(
+                        job.getJobId(),
+                        damagedParts.stream()
+                                .collect(
+                                        Collectors.groupingBy(
+                                                PartId::outputName,
+                                                Collectors.mapping(
+                                                        PartId::partitionIndex,
+                                                        Collectors.toList())))));
+    }
+
+    /** Publishes the output and ends the job, unless it has ended. */
+    void publishJob(JobSubmitted submission, CommitDecided decision)
+            throws IOException, InterruptedException {
+        JobDefinition job = submission.getDefinition();
+        retryStep(
+                job,
+                () -> {
+                    publishOutput(submission, decision);
+                    endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
+                });
+    }
+
+    private void publishOutput(JobSubmitted submission, CommitDecided decision)
+            throws IOException, InterruptedException {
+        JobDefinition job = submission.getDefinition();
+        OutputCommit commit = convertCommit(job, decision);
+        boolean isFirstAttempt = unpublishedJobIds.remove(job.getJobId());
+        // Releases before 0.4.0 decided without a verification.
+        if (!decision.getIsVerified()
+                && !publisher.holdsOutput(commit)
+                && !findDamagedParts(submission, decision).isEmpty()
+                && !publisher.holdsOutput(commit)) {
+            throw new ObjectChangedException(
+                    OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId()), null);
+        }
+        // The end of the tenure must not interrupt the withdrawal of a stale manifest.
+        CompletableFuture<Boolean> publication = new CompletableFuture<>();
+        Thread.startVirtualThread(
+                () -> {
+                    try {
+                        publisher.publishOutput(
+                                commit,
+                                decision.getStagingName(),
+                                () -> isLeadingJob(job.getJobId()));
+                        publication.complete(true);
+                    } catch (IOException | RuntimeException | Error e) {
+                        publication.completeExceptionally(e);
+                    }
+                });
+        try {
+            Futures.awaitResult(publication);
+        } catch (ObjectNotFoundException e) {
+            // The parts existed at the decision, and only a published output is a user's to move.
+            if (!decision.getIsVerified()
+                    || !StorageUris.isS3Uri(job.getOutputUri())
+                    || isFirstAttempt
+                    || !publisher.areAllPartsAbsent(commit)) {
+                throw e;
+            }
+            leader.getAppender()
+                    .proposeLogMessage(
+                            job.getJobId(),
+                            "the output has been moved or deleted since its commit was decided");
+        }
+    }
+
+    /** Retries every error after which the output may be published or may still become so. */
+    private void retryStep(JobDefinition job, Step step) throws IOException, InterruptedException {
+        long jobId = job.getJobId();
+        // A user may have moved or deleted the output of an ended job.
+        while (leader.getState().isJobUnfinished(jobId)) {
+            try {
+                step.runStep();
+                break;
+            } catch (OutputConflictException
+                    | OutputLimitException
+                    | ObjectNotFoundException
+                    | ObjectChangedException e) {
+                failJob(job, String.valueOf(e.getMessage()));
+                break;
+            } catch (IOException e) {
+                String problem = "cannot publish the output; retrying: " + e;
+                if (!Thread.currentThread().isInterrupted()
+                        && problemsByJobId.put(jobId, problem) == null) {
+                    leader.getAppender().proposeLogMessage(jobId, problem);
+                }
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+        problemsByJobId.remove(jobId);
+    }
+
+    private void failJob(JobDefinition job, String reason)
+            throws IOException, InterruptedException {
+        String message = "cannot publish " + job.getOutputUri() + ": " + reason;
+        endJob(
+                job,
+                JobReport.newBuilder()
+                        .setState(JobStates.FAILED)
+                        .setFailure(Failure.newBuilder().setMessage(message)));
+    }
+
+    private void endJob(JobDefinition job, JobReport.Builder outcome)
+            throws IOException, InterruptedException {
+        JobReport.Builder report =
+                leader.getReporter().createReport(job.getJobId()).toBuilder()
+                        .clearStallReason()
+                        .mergeFrom(outcome.build());
+        leader.getAppender()
+                .commitRecord(leader.getClock().createRecord(job.getJobId()).setJobEnded(report));
+        rejectionCountsByJobId.remove(job.getJobId());
+    }
+
+    /** Returns whether a quorum confirms this leader, and no leader has ended the job. */
+    private boolean isLeadingJob(long jobId) {
+        try {
+            leader.getAppender().confirmLeadership();
+            return leader.getState().isJobUnfinished(jobId);
+        } catch (IOException _) {
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    static OutputCommit convertCommit(JobDefinition job, CommitDecided decision) {
+        return new OutputCommit(
+                job.getOutputUri(),
+                job.getJobId(),
+                decision.getOutputsList().stream().map(JobPublisher::convertOutput).toList());
+    }
+
+    private static OutputCommit.Output convertOutput(CommittedOutput output) {
+        List<OutputCommit.Part> parts =
+                output.hasContent()
+                        ? List.of(
+                                OutputCommit.Part.describeContent(
+                                        CONTENT_OBJECT_ID, output.getContent().toByteArray()))
+                        : IntStream.range(0, output.getObjectIdsCount())
+                                .mapToObj(
+                                        index ->
+                                                new OutputCommit.Part(
+                                                        output.getObjectIds(index),
+                                                        output.getLengths(index),
+                                                        output.getDigests(index)))
+                                .toList();
+        return new OutputCommit.Output(output.getOutputName(), output.getFileSuffix(), parts);
+    }
+}

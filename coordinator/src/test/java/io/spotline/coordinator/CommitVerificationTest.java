@@ -1,0 +1,117 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageUris;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A commit is decided only for files that are in the right store. */
+class CommitVerificationTest extends SingleMemberFixture {
+    @Test
+    void rebuildsPartThatIsAbsentAtTheCommit() throws Exception {
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(1);
+            LocalFiles.deleteTree(getAttemptsDirectory("output", jobId).resolve("rows"));
+            worker.completeTasks(2);
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void publishesNothingUnderABareMountPoint() throws Exception {
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        String jobId = group.submitJob("volume/output");
+        Path unmounted = Files.move(volume, directory.resolve("unmounted"));
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job stalls", () -> group.getJob(jobId).getStallReason().contains("mount"));
+            assertThat(volume.resolve("output")).doesNotExist();
+
+            LocalFiles.deleteTree(volume);
+            Files.move(unmounted, volume);
+            worker.completeTasks(2);
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(volume.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void cancelsJobWhoseOutputCannotBePublished() throws Exception {
+        String jobId = group.submitJob("volume/output");
+        LocalFiles.deleteTree(directory.resolve("volume"));
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job stalls", () -> group.getJob(jobId).getStallReason().contains("mount"));
+
+            assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void clusterOnACopyOfTheStoreLeavesTheOriginalAlone() throws Exception {
+        String jobId = group.submitJob("output");
+        Path store = StorageUris.getPath(group.getStoreUri());
+        Path checkpoint = store.resolve("checkpoints/" + jobId + "/0/object");
+        Path attempt = getAttemptsDirectory("output", jobId).resolve("rows/part");
+        for (Path file : List.of(checkpoint, attempt)) {
+            Files.createDirectories(file.getParent());
+            Files.createFile(file);
+        }
+        group.stopMember(0);
+        try (TestGroup copy = new TestGroup(Files.createDirectory(directory.resolve("copy")), 1)) {
+            Path copiedStore = StorageUris.getPath(copy.getStoreUri());
+            try (Stream<Path> paths = Files.walk(store)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, copiedStore.resolve(store.relativize(path)));
+                }
+            }
+            Coordinator.recoverGroup(copy.getStoreUri());
+            copy.cleanupDelays = List.of(Duration.ZERO);
+            copy.startAllMembers();
+            try (ScriptedWorker worker = connectToLeader(copy, createRegistration(1))) {
+                worker.awaitNextRegistration();
+                JobDefinition job =
+                        worker.messages.stream()
+                                .flatMap(message -> message.getStartedJobsList().stream())
+                                .findFirst()
+                                .orElseThrow()
+                                .getDefinition();
+                assertThat(job.getJarUri()).startsWith(copy.getStoreUri());
+                assertThat(job.getCheckpointUri()).startsWith(copy.getStoreUri());
+            }
+
+            copy.cancelJob(jobId);
+            waitUntil(
+                    "the copy's checkpoints are deleted",
+                    () -> Files.notExists(copiedStore.resolve("checkpoints/" + jobId)));
+        }
+        assertThat(checkpoint).exists();
+        assertThat(attempt).exists();
+    }
+
+    private Path getAttemptsDirectory(String outputPath, String jobId) {
+        return StorageUris.getPath(
+                OutputLayout.getAttemptsUri(
+                        StorageUris.formatFileUri(directory.resolve(outputPath)),
+                        Identifiers.parseId(jobId)));
+    }
+}

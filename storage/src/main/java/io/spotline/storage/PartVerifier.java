@@ -1,0 +1,94 @@
+package io.spotline.storage;
+
+import io.spotline.storage.OutputManifest.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Finds the parts of a commit that must be written again. A part of the job itself was uploaded
+ * with a checksum under a unique name, so its presence and length are checked. A reused part has
+ * been within a user's reach, so it is copied to the job's attempts and read in full.
+ */
+public final class PartVerifier {
+    /** One partition of the sink {@code outputName}. */
+    public record PartId(String outputName, int partitionIndex) {}
+
+    private final ObjectStore store;
+    private final OutputCommit commit;
+    private final Map<PartId, String> sourceUrisByPart;
+    private final String attemptsUri;
+    private final Map<String, ObjectInfo> listedObjectsByUri = new HashMap<>();
+
+    /** {@code sourceUrisByPart} has the attempts URI of the job that wrote each reused part. */
+    public PartVerifier(
+            ObjectStore store, OutputCommit commit, Map<PartId, String> sourceUrisByPart) {
+        this.store = store;
+        this.commit = commit;
+        this.sourceUrisByPart = sourceUrisByPart;
+        attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
+    }
+
+    /** Returns the parts that are absent or damaged, or list such a file, in the commit's order. */
+    public List<PartId> findDamagedParts() throws IOException {
+        store.listObjects(attemptsUri + "/")
+                .forEach(object -> listedObjectsByUri.put(object.uri(), object));
+        List<Entry> entries = OutputManifest.createManifest(commit, attemptsUri).files();
+        List<PartId> parts = new ArrayList<>();
+        Map<PartId, Entry> entriesByPart = new HashMap<>();
+        for (OutputCommit.Output output : commit.outputs()) {
+            for (int index = 0; index < output.parts().size(); index++) {
+                PartId part = new PartId(output.name(), index);
+                entriesByPart.put(part, entries.get(parts.size()));
+                parts.add(part);
+            }
+        }
+        Set<PartId> intactParts = ConcurrentHashMap.newKeySet();
+        ParallelTransfers.transferAll(
+                List.copyOf(entriesByPart.entrySet()),
+                part -> {
+                    if (isPartIntact(part.getKey(), part.getValue())) {
+                        intactParts.add(part.getKey());
+                    }
+                });
+        parts.removeIf(intactParts::contains);
+        return parts;
+    }
+
+    private boolean isPartIntact(PartId part, Entry entry) throws IOException {
+        try {
+            if (!isFileIntact(part, entry)) {
+                return false;
+            }
+            if (FileLists.isFileList(entry) && entry.length() > 0) {
+                for (Entry file : FileLists.readList(store, entry, attemptsUri)) {
+                    if (!isFileIntact(part, file)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        } catch (ObjectNotFoundException | ObjectChangedException _) {
+            return false;
+        }
+    }
+
+    private boolean isFileIntact(PartId part, Entry file) throws IOException {
+        String uri = StorageUris.joinUri(attemptsUri, file.object());
+        String sourceUri = sourceUrisByPart.get(part);
+        Optional<ObjectInfo> listed = Optional.ofNullable(listedObjectsByUri.get(uri));
+        if (listed.isEmpty() && sourceUri != null) {
+            store.copyObject(store.headObject(StorageUris.joinUri(sourceUri, file.object())), uri);
+        }
+        // Listings of some S3-compatible servers lag behind writes.
+        ObjectInfo object = listed.isPresent() ? listed.get() : store.headObject(uri);
+        return sourceUri == null
+                ? object.length() == file.length()
+                : new OutputReader(store).hasContent(object, file);
+    }
+}
