@@ -41,7 +41,8 @@ the alignment. Complete parts are therefore retained too, and copied before the 
 | Trust `--rerun`, and rebuild samples | Too weak. A change that affects one record passes a sample, and most stages cannot be sampled once their inputs are gone. |
 | **Also digest each stage's reachable bytecode and values** | Chosen. A changed function reruns whatever `--rerun` says. |
 | Follow every method of a class that a function creates, as the search for static fields does | Rejected. A fix to a record's method that only the last stage calls would rerun the alignment. Calls by name are followed from their callers. |
-| Rerun everything after a changed argument | Rejected, except for stages that an argument can reach unseen: through a library, the `Pipeline` or an opaque JDK object. |
+| Rerun everything after a changed argument | Rejected, except for stages that an argument can reach unseen: through a library or the `Pipeline`. |
+| Let `--rerun` waive what cannot be compared | Replaced: [it reused stale stages](bugs/resume-reuses-stale-stages.md). |
 
 Some outputs depend on later operators, such as a combiner or a sort's key samples, and some stages are named after an operator that they do not run,
 such as a join's filter. `StageContent` lists the real dependencies. An aggregation's result function is left out of its combiner's.

@@ -240,8 +240,7 @@ class ResumeIT {
     }
 
     @Test
-    void changedArgumentRerunsAStageThatUsesALibraryUnlessTheUserNamesTheAffectedStages()
-            throws Exception {
+    void changedArgumentRerunsAStageThatUsesALibraryAlthoughRerunOmitsIt() throws Exception {
         Path jar = fixture.buildFixedJar();
         JobReport previous = completeRetainedJob(jar);
 
@@ -258,7 +257,7 @@ class ResumeIT {
                                                 "format"),
                                         "hash")
                                 .getReused())
-                .isTrue();
+                .isFalse();
     }
 
     @Test
@@ -304,11 +303,24 @@ class ResumeIT {
     }
 
     @Test
-    void changedLibraryFailsTheSample() throws Exception {
-        job.writeFile("slow", "");
+    void changedLibraryRunsAgainAlthoughRerunOmitsIt() throws Exception {
         JobReport previous = completeRetainedJob(fixture.buildFixedJar());
-        Files.delete(job.directory.resolve("slow"));
         Path jar = job.buildJar(ResumableJob.BUG, ResumableJob.FIX, "return 0;", "return 4;");
+
+        checkRerun(resumeChangedJob(previous, jar, Map.of(), "format"), "hash", "a library");
+    }
+
+    @Test
+    void changedFileThatAFunctionReadsFailsTheSample() throws Exception {
+        job.writeFile("slow", "");
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "31 * number",
+                        "31 * number + (Files.exists(Path.of(directory, \"slow\")) ? 0 : 4)");
+        JobReport previous = completeRetainedJob(jar);
+        Files.delete(job.directory.resolve("slow"));
 
         checkStaleReuse(previous, jar, "hash", "gave other records");
     }
@@ -368,6 +380,52 @@ class ResumeIT {
         assertThat(findStage(resumed, "tool").getReused()).isTrue();
         assertThat(resumed.getCountersMap()).containsExactly(Map.entry("lines", 200L));
         assertThat(resumed.getRejectedRecordCount()).isEqualTo(1);
+    }
+
+    @Test
+    void rerunOfAnAggregationOrANamedFileIncludesTheStagesThatRunItsFunctions() throws Exception {
+        Path jar =
+                job.buildJar(
+                        TEXT_SINK,
+                        FILE_SINK,
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "Total::new)",
+                        "Total::new).named(\"sum\")");
+        JobReport previous = completeRetainedJob(jar);
+
+        JobReport resumed =
+                fixture.completeJob(
+                        jar, createResumeOptions(previous, "sum", "write values"), Map.of());
+
+        StageReport combiner = resumed.getStages(findStage(resumed, "sum").getStageIndex() - 1);
+        assertThat(combiner.getReuseDescription()).contains("--rerun names it");
+        assertThat(resumed.getStagesList())
+                .filteredOn(stage -> stage.getOperatorNamesList().toString().contains("(encode"))
+                .isNotEmpty()
+                .noneMatch(StageReport::getReused);
+        assertThat(findStage(resumed, "hash").getReused()).isTrue();
+    }
+
+    @Test
+    void rejectsKeepTheirOperatorWhenALineIsWrapped() throws Exception {
+        List<String> edits =
+                List.of(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "long salt =",
+                        "pipeline.allowBadRecords(5, \"rejects\"); long salt =",
+                        ".named(\"hash\")",
+                        ".filter(value -> true)/*wrap*/.filter(value -> { if (value == 32) { throw new MalformedRecordException(\"bad\"); } return true; })");
+        JobReport previous = completeRetainedJob(job.buildJar(edits.toArray(String[]::new)));
+        Path jar =
+                job.buildJar(
+                        Stream.concat(edits.stream(), Stream.of("/*wrap*/", "\n"))
+                                .toArray(String[]::new));
+
+        // The comparison with a job without reuse includes the rejects output.
+        assertThat(resumeChangedJob(previous, jar, Map.of(), "format").getRejectedRecordCount())
+                .isEqualTo(1);
     }
 
     @Test

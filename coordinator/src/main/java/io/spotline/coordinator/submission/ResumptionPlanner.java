@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides which stages of a submission take their results from the job that it resumes. A stage is
@@ -177,6 +178,12 @@ public final class ResumptionPlanner {
         IntStream.range(0, data.getStagesCount())
                 .filter(index -> name.equals(Integer.toString(index)))
                 .forEach(sourceIndexes::set);
+        for (int index : sourceIndexes.stream().toArray()) {
+            Stage plan = data.getStages(index).getPlan();
+            if (RetainedResults.isSink(plan)) {
+                sourceIndexes.or(findStages(data.getStagesList(), plan.getName()));
+            }
+        }
         BitSet indexes = findStages(stages, name);
         if (sourceIndexes.isEmpty() && indexes.isEmpty()) {
             throw createRefusal(
@@ -194,7 +201,8 @@ public final class ResumptionPlanner {
             Stage plan = stages.get(index).getPlan();
             indexes.set(
                     index,
-                    plan.getName().equals(name) || plan.getOperatorNamesList().contains(name));
+                    plan.getName().equals(name)
+                            || listOperatorNames(stages.get(index)).contains(name));
         }
         return indexes;
     }
@@ -211,6 +219,10 @@ public final class ResumptionPlanner {
     }
 
     private StageReuse planStage(int index) throws IOException {
+        if (!data.getStagesList().stream().allMatch(stage -> stage.getIdentity().hasJarDigest())) {
+            return createRerun(
+                    "the digests of an earlier release do not prove that it is unchanged");
+        }
         RetainedStage stage = stages.get(index);
         Stage.Builder plan = stage.getPlan().toBuilder();
         for (StageInput.Builder input : plan.getInputsBuilderList()) {
@@ -239,20 +251,51 @@ public final class ResumptionPlanner {
         if (result.hasCompletion()) {
             result.getCompletionBuilder().setStageIndex(index);
         }
-        if (result.getCompletion().getSideOutput().getRejectedRecordsCount() > 0) {
-            // A default name has the operator's line number.
-            List<String> sourceNames = data.getStages(sourceIndex).getPlan().getOperatorNamesList();
-            for (RejectedRecord.Builder record :
-                    result.getCompletionBuilder()
-                            .getSideOutputBuilder()
-                            .getRejectedRecordsBuilderList()) {
-                int operatorIndex = sourceNames.indexOf(record.getOperatorName());
-                if (operatorIndex >= 0 && operatorIndex < plan.getOperatorNamesCount()) {
-                    record.setOperatorName(plan.getOperatorNames(operatorIndex));
-                }
-            }
+        if (result.getCompletion().getSideOutput().getRejectedRecordsCount() > 0
+                && !renameRejects(
+                        result,
+                        listOperatorNames(data.getStages(sourceIndex)),
+                        listOperatorNames(stage))) {
+            return createRerun(
+                    "the operator of a rejected record cannot be identified by its former name");
         }
         return StageReuse.newBuilder().setSourceStageIndex(sourceIndex).setResult(result).build();
+    }
+
+    private static List<String> listOperatorNames(RetainedStage stage) {
+        return Stream.concat(
+                        stage.getPlan().getOperatorNamesList().stream(),
+                        stage.getIdentity().getDelegatingOperatorNamesList().stream())
+                .toList();
+    }
+
+    /** A default name has a line number. Returns false if a record has no unique new name. */
+    private static boolean renameRejects(
+            StageResult.Builder result, List<String> sourceNames, List<String> names) {
+        if (sourceNames.equals(names)) {
+            return true;
+        }
+        if (sourceNames.size() != names.size()) {
+            return false;
+        }
+        for (RejectedRecord.Builder record :
+                result.getCompletionBuilder()
+                        .getSideOutputBuilder()
+                        .getRejectedRecordsBuilderList()) {
+            List<String> candidates =
+                    IntStream.range(0, names.size())
+                            .filter(
+                                    index ->
+                                            sourceNames.get(index).equals(record.getOperatorName()))
+                            .mapToObj(names::get)
+                            .distinct()
+                            .toList();
+            if (candidates.size() != 1) {
+                return false;
+            }
+            record.setOperatorName(candidates.getFirst());
+        }
+        return true;
     }
 
     private static StageReuse createRerun(String reason) {
@@ -267,6 +310,7 @@ public final class ResumptionPlanner {
                 .setIdentity(
                         stage.getIdentity().toBuilder()
                                 .clearUnknownOperatorName()
+                                .clearDelegatingOperatorNames()
                                 .clearOpaqueOperatorName())
                 .build();
     }
@@ -288,8 +332,11 @@ public final class ResumptionPlanner {
                 || !previous.getPlan().equals(content.getPlan())) {
             return "its operators, their types or their parameters have changed";
         }
-        return previous.getIdentity().getCodeDigest() != identity.getCodeDigest()
-                ? "the code of its functions has changed"
+        if (previous.getIdentity().getCodeDigest() != identity.getCodeDigest()) {
+            return "the code of its functions has changed";
+        }
+        return previous.getIdentity().getJarDigest() != identity.getJarDigest()
+                ? "a library, its configuration, a resource or a class that its functions can reach has changed"
                 : "a value that its functions capture, or a static field that they read, has changed";
     }
 
@@ -312,7 +359,7 @@ public final class ResumptionPlanner {
                         .arePresent()) {
             return Optional.of("its files have been deleted");
         }
-        // With --rerun, the user states that the other stages are unaffected.
+
         StageIdentity identity = stage.getIdentity();
         String doubt = null;
         if (!identity.getUnknownOperatorName().isEmpty()) {
@@ -328,8 +375,6 @@ public final class ResumptionPlanner {
                 && completion.getProgramDigestsCount() != 1) {
             doubt = "its tasks did not all run the same version of its command";
         }
-        return doubt == null || hasRerunStages()
-                ? Optional.empty()
-                : Optional.of(doubt + "; --rerun with the affected stages would reuse the others");
+        return Optional.ofNullable(doubt);
     }
 }

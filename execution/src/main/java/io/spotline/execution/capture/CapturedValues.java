@@ -11,6 +11,7 @@ import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CapturedState;
 import io.spotline.protocol.message.OperatorCapture;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Digests what a job's functions capture at submission, and compares it on a worker. */
@@ -35,10 +35,7 @@ public final class CapturedValues {
     private record Value(List<Field> path, long digest) {}
 
     private record Capture(
-            long functionDigest,
-            List<Value> values,
-            SortedMap<String, Long> staticDigests,
-            Set<Class<?>> ownTypes) {
+            long functionDigest, List<Value> values, SortedMap<String, Long> staticDigests) {
         long computeDigest() {
             List<Long> digests = new ArrayList<>(staticDigests.values());
             values.forEach(value -> digests.add(value.digest()));
@@ -63,19 +60,12 @@ public final class CapturedValues {
             List<OperatorFunctions> operators,
             Predicate<String> canInitializeField,
             boolean readsLibraryFields) {
-        this(classes, operators, canInitializeField, new ValueShapes(classes, readsLibraryFields));
-    }
-
-    private CapturedValues(
-            JobClasses classes,
-            List<OperatorFunctions> operators,
-            Predicate<String> canInitializeField,
-            ValueShapes shapes) {
         this.classes = classes;
-        this.shapes = shapes;
+        this.shapes = new ValueShapes(classes, readsLibraryFields);
         this.digester = new ValueDigester(shapes);
         this.canInitializeField = canInitializeField;
-        List<Set<Class<?>>> ownTypes = operators.stream().map(this::findOwnTypes).toList();
+        List<Set<Class<?>>> ownTypes =
+                operators.stream().map(operator -> findOwnTypes(digester, operator)).toList();
         this.staticFields =
                 new StaticFields(
                         classes,
@@ -182,43 +172,6 @@ public final class CapturedValues {
                         .formatted(operatorName, difference));
     }
 
-    /** Returns one identity for each of {@code operators}. */
-    public static List<OperatorIdentity> identifyOperators(
-            Class<?> jobClass, List<OperatorFunctions> operators) {
-        JobClasses classes = new JobClasses(jobClass);
-        CodeDigester code = new CodeDigester(classes);
-        CapturedValues captured =
-                new CapturedValues(
-                        classes, operators, _ -> true, new ValueShapes(classes, true, code));
-        return captured.captures.stream()
-                .map(capture -> captured.identifyOperator(capture, code))
-                .toList();
-    }
-
-    private OperatorIdentity identifyOperator(Capture capture, CodeDigester code) {
-        Set<Class<?>> types = new HashSet<>(capture.ownTypes());
-        for (String fieldName : capture.staticDigests().keySet()) {
-            digestsByStaticField
-                    .getOrDefault(fieldName, Optional.empty())
-                    .ifPresent(digest -> types.addAll(digest.ownTypes()));
-        }
-        boolean isOpaque = types.remove(ValueShapes.OPAQUE_TYPE);
-        long codeDigest = 0;
-        for (Class<?> type : types) {
-            codeDigest += code.digestType(type).digest();
-            isOpaque |= code.digestType(type).usesLibrary();
-        }
-        // The known values still count beside an unknown one.
-        HashStream64 valueHash = Hashing.xxh3_64().hashStream().putLong(capture.functionDigest());
-        capture.values().forEach(value -> valueHash.putLong(value.digest()));
-        capture.staticDigests().values().forEach(valueHash::putLong);
-        return new OperatorIdentity(
-                codeDigest,
-                valueHash.getAsLong(),
-                capture.computeDigest() == UNKNOWN_DIGEST,
-                isOpaque);
-    }
-
     private static boolean differsFrom(long digest, long expectedDigest) {
         return digest != expectedDigest
                 && digest != UNKNOWN_DIGEST
@@ -249,8 +202,9 @@ public final class CapturedValues {
         return null;
     }
 
-    private Set<Class<?>> findOwnTypes(OperatorFunctions operator) {
-        Set<Class<?>> ownTypes = new HashSet<>(shapes.getShape(operator.recordType()).ownTypes());
+    static Set<Class<?>> findOwnTypes(ValueDigester digester, OperatorFunctions operator) {
+        Set<Class<?>> ownTypes =
+                new HashSet<>(digester.shapes.getShape(operator.recordType()).ownTypes());
         for (Object function : operator.functions()) {
             ownTypes.addAll(digester.digestValue(function).ownTypes());
         }
@@ -275,8 +229,7 @@ public final class CapturedValues {
         return new Capture(
                 operator.functions().isEmpty() ? 0 : functionHash.getAsLong(),
                 values,
-                staticDigestsByTypes.computeIfAbsent(ownTypes, this::digestStaticFields),
-                ownTypes);
+                staticDigestsByTypes.computeIfAbsent(ownTypes, this::digestStaticFields));
     }
 
     /** Lists each field after its own fields, so that the first difference is the innermost. */
@@ -305,9 +258,8 @@ public final class CapturedValues {
         while (true) {
             for (Class<?> type : types) {
                 if (visitedTypes.add(type)) {
-                    Stream.concat(
-                                    staticFields.findFields(type).stream(),
-                                    shapes.findReadFields(type).stream())
+                    staticFields
+                            .findFields(type)
                             .forEach(field -> pendingFields.put(field.getQualifiedName(), field));
                 }
             }
@@ -324,23 +276,18 @@ public final class CapturedValues {
     }
 
     private Optional<Digest> digestStaticField(MemberName name) {
-        Optional<Field> field = staticFields.resolveField(name);
-        if (field.isEmpty()) {
-            return Optional.empty();
-        }
-        Optional<Digest> unknown = Optional.of(new Digest(UNKNOWN_DIGEST, Set.of()));
-        if (!canInitializeField.test(name.getQualifiedName())
-                || !staticFields.canInitializeEarly(field.get().getDeclaringClass())) {
-            return unknown;
-        }
-        Object value;
-        try {
-            value = ValueShapes.readField(field.get(), null);
-        } catch (Error _) {
-            // The initializer needs a file, a native library or memory that this machine lacks.
-            return unknown;
-        }
-        return Optional.of(digester.digestValue(value));
+        return staticFields
+                .resolveField(name)
+                .filter(field -> !Modifier.isTransient(field.getModifiers()))
+                .filter(
+                        field ->
+                                classes.isOwnClass(field.getType())
+                                        || !ValueShapes.isLogger(field.getType()))
+                .map(
+                        field ->
+                                canInitializeField.test(name.getQualifiedName())
+                                        ? staticFields.digestField(field, digester)
+                                        : Digest.UNKNOWN);
     }
 
     /** Returns a text such as {@code settings.salt (long)}. */

@@ -2,32 +2,17 @@ package io.spotline.execution.capture;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.RecordAttribute;
 import java.lang.classfile.attribute.RecordComponentInfo;
 import java.lang.classfile.attribute.SignatureAttribute;
-import java.lang.classfile.constantpool.LoadableConstantEntry;
-import java.lang.classfile.constantpool.MethodHandleEntry;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.ExceptionCatch;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.lang.classfile.instruction.SwitchCase;
-import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -39,247 +24,285 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Digests the bytecode of the job's own methods that a function can call. Line numbers, the layout
- * of the constant pool and the names of lambdas have no effect, so an edit elsewhere in a class
- * leaves the digest unchanged.
+ * Digests the job's own methods and classes that are reachable from some roots, in the order of a
+ * breadth-first search. The names of lambdas have no effect, so an edit elsewhere in a class leaves
+ * the digest unchanged. Each instance computes one digest.
  */
 final class CodeDigester {
     /**
-     * @param usesLibrary whether the code refers to a class of the jar that is not the job's own
-     * @param staticFields those that the code reads
+     * What code can reach besides the digested members. Each constant includes the earlier ones.
      */
-    record Code(long digest, boolean usesLibrary, Set<MemberName> staticFields) {}
+    enum Reach {
+        OWN_CODE,
+        RESOURCES,
+        LIBRARIES,
+        WHOLE_JAR;
 
-    private record Body(
-            long digest,
-            List<MemberName> callees,
-            boolean usesLibrary,
-            Set<MemberName> staticFields) {}
+        Reach includeReach(Reach other) {
+            return compareTo(other) < 0 ? other : this;
+        }
+    }
 
-    private static final Set<String> OBJECT_METHOD_NAMES = Set.of("equals", "hashCode", "toString");
+    /** Which members of a class with instances, and which lambdas, count as reachable. */
+    enum Scope {
+        /** Those that the engine, the JDK or a virtual call can run. */
+        TASK,
+        /** All members, because a library can find them by reflection. */
+        TASK_WITH_LIBRARIES,
+        /** As {@link #TASK}, without the functions of operators. */
+        DEFINITION
+    }
+
+    /** {@code staticFields} are those that the code reads. */
+    record Code(long digest, Reach reach, Set<MemberName> staticFields) {}
+
+    /** The JDK's methods that select a class or a member at run time. */
+    private static final Pattern REFLECTIVE_METHOD =
+            Pattern.compile(
+                    "java\\.lang\\.(Class\\.(forName|newInstance|get(Declared|Enclosing|Nest|Permitted"
+                            + "|Declaring|Classes|Constructor|Method|Field|RecordComponents))"
+                            + "|reflect\\.(?!Array\\.)|invoke\\.MethodHandles\\$Lookup|StackWalker"
+                            + "|StackTraceElement)"
+                            + "|java\\.util\\.(ServiceLoader|ResourceBundle)|java\\.beans\\."
+                            + "|java\\.io\\.ObjectInput|java\\.security\\.CodeSource|.*\\.loadClass$");
+
+    /**
+     * The JDK's methods that act as a library: they have global state, or load service providers.
+     */
+    private static final Pattern PROVIDER_METHOD =
+            Pattern.compile(
+                    "javax\\.(?!crypto)|java\\.sql\\.DriverManager|java\\.nio\\.file\\.FileSystems\\.new"
+                            + "|java\\.lang\\.(System\\..*Propert|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
+
+    private static final Pattern RESOURCE_METHOD =
+            Pattern.compile(
+                    "java\\.lang\\.((Class|ClassLoader|Module)\\.(getResource|resources)|Package\\.)"
+                            + "|java\\.net\\.URL\\.");
+    private static final Set<String> CALLBACK_NAMES =
+            Set.of("equals", "hashCode", "toString", "writeObject", "writeReplace");
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)");
 
     private final JobClasses classes;
-    private final Map<MemberName, Body> bodiesByMethod = new HashMap<>();
-    private final Map<Class<?>, Code> codesByType = new HashMap<>();
+    private final Scope scope;
+    private final HashStream64 hash = Hashing.xxh3_64().hashStream();
+    private final Deque<MemberName> pendingMethods = new ArrayDeque<>();
+    private final Set<String> usedClassNames = new HashSet<>();
+    private final Set<String> instantiatedClassNames = new HashSet<>();
+    private final Set<MemberName> staticFields = new HashSet<>();
+    private Reach reach = Reach.OWN_CODE;
 
-    CodeDigester(JobClasses classes) {
+    private CodeDigester(JobClasses classes, Scope scope) {
         this.classes = classes;
+        this.scope = scope;
     }
 
-    /** Covers what the engine or a virtual call can run on an instance of {@code type}. */
-    Code digestType(Class<?> type) {
-        return codesByType.computeIfAbsent(
-                type,
-                _ ->
-                        digestMethods(
-                                Lambdas.isLambda(type)
-                                        ? Lambdas.listCalledMethods(type)
-                                        : listEntryPoints(type.getName())));
+    /** Covers what can run on an instance of {@code type}. */
+    static Code digestType(JobClasses classes, Scope scope, Class<?> type) {
+        if (!Lambdas.isLambda(type)) {
+            return digestClasses(classes, scope, List.of(type.getName()));
+        }
+        CodeDigester digester = new CodeDigester(classes, scope);
+        for (Class<?> functionType : type.getInterfaces()) {
+            digester.addInstances(functionType.getName());
+        }
+        return digester.digestMethods(Lambdas.listCalledMethods(type));
     }
 
-    /** Numbers the methods in the order in which a breadth-first search finds them. */
-    private Code digestMethods(List<MemberName> entryPoints) {
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
+    /** Covers what can run on instances of the classes. */
+    static Code digestClasses(JobClasses classes, Scope scope, Collection<String> classNames) {
+        CodeDigester digester = new CodeDigester(classes, scope);
+        classNames.forEach(digester::addInstances);
+        return digester.digestMethods(List.of());
+    }
+
+    /** Covers what runs in each process before the first task. */
+    static Code digestDefinition(JobClasses classes) {
+        String jobName = classes.getJobClass().getName();
+        CodeDigester digester = new CodeDigester(classes, Scope.DEFINITION);
+        if (classes.listHierarchy(jobName).size() > 1) {
+            digester.addInstances(jobName);
+        }
+        return digester.digestMethods(
+                List.of(
+                        StaticFields.getInitializer(jobName),
+                        new MemberName(jobName, "<init>", "()V"),
+                        new MemberName(jobName, "define", StaticFields.DEFINE_DESCRIPTOR)));
+    }
+
+    private Code digestMethods(List<MemberName> roots) {
+        pendingMethods.addAll(roots);
         Map<MemberName, Integer> indexesByMethod = new HashMap<>();
-        Deque<MemberName> pendingMethods = new ArrayDeque<>(entryPoints);
-        boolean usesLibrary = false;
-        Set<MemberName> staticFields = new HashSet<>();
         for (MemberName method; (method = pendingMethods.poll()) != null; ) {
             Integer index = indexesByMethod.putIfAbsent(method, indexesByMethod.size());
-            if (index != null) {
-                hash.putInt(index);
+            if (index == null) {
+                addMethod(method);
             } else {
-                Body body = bodiesByMethod.computeIfAbsent(method, this::digestBody);
-                hash.putLong(body.digest());
-                usesLibrary |= body.usesLibrary();
-                staticFields.addAll(body.staticFields());
-                pendingMethods.addAll(body.callees());
+                hash.putInt(index);
             }
         }
-        return new Code(hash.getAsLong(), usesLibrary, staticFields);
+        return new Code(hash.getAsLong(), reach, staticFields);
+    }
+
+    private void addMethod(MemberName method) {
+        MethodBody body = classes.getBody(method);
+        boolean isOwnLambda =
+                method.name().startsWith("lambda$") && classes.findMethod(method).isPresent();
+        hash.putString(isOwnLambda ? "" : method.toString()).putLong(body.getDigest());
+        reach = reach.includeReach(findReach(method.getQualifiedName()));
+        addClass(method.className());
+        if (method.name().equals("<init>")
+                && !(scope == Scope.DEFINITION && isJobClass(method.className()))) {
+            addInstances(method.className());
+        }
+        pendingMethods.addAll(body.calledMethods);
+        pendingMethods.addAll(body.callbacks);
+        if (scope != Scope.DEFINITION) {
+            pendingMethods.addAll(body.operatorFunctions);
+        }
+        staticFields.addAll(body.readStaticFields);
+        Stream.of(body.readStaticFields, body.assignedStaticFields, body.instanceFields)
+                .flatMap(List::stream)
+                .forEach(field -> addClass(field.className()));
+        body.classLiterals.forEach(this::addSignatureInstances);
+    }
+
+    private static Reach findReach(String methodName) {
+        if (REFLECTIVE_METHOD.matcher(methodName).lookingAt()) {
+            return Reach.WHOLE_JAR;
+        }
+        if (PROVIDER_METHOD.matcher(methodName).lookingAt()) {
+            return Reach.LIBRARIES;
+        }
+        return RESOURCE_METHOD.matcher(methodName).lookingAt() ? Reach.RESOURCES : Reach.OWN_CODE;
+    }
+
+    /** Adds what any use of a class depends on: its supertypes and its static initializer. */
+    private void addClass(String className) {
+        if (!usedClassNames.add(className)) {
+            return;
+        }
+        hash.putString(className);
+        if (classes.isThirdPartyClass(className)) {
+            reach = reach.includeReach(Reach.LIBRARIES);
+        }
+        ClassModel model = classes.findClass(className).orElse(null);
+        if (model == null) {
+            return;
+        }
+        List<String> supertypeNames = JobClasses.listSupertypeNames(model);
+        hash.putString(supertypeNames.toString());
+        supertypeNames.forEach(this::addClass);
+        // The job's initializer is part of the definition, and counts through its effects.
+        if (!isJobClass(className)) {
+            pendingMethods.add(StaticFields.getInitializer(className));
+        }
+    }
+
+    private boolean isJobClass(String className) {
+        return className.equals(classes.getJobClass().getName());
+    }
+
+    private void addSignatureInstances(CharSequence signature) {
+        CLASS_IN_SIGNATURE
+                .matcher(signature)
+                .results()
+                .forEach(match -> addInstances(match.group(1).replace('/', '.')));
     }
 
     /**
-     * Returns a record's constructors and accessors, which codecs call, an enum's initializer, and
-     * the methods that can override those of a supertype. Calls by name are followed from their
-     * callers.
+     * Adds what an instance of the class exposes. Calls by name are followed from their callers.
      */
-    private List<MemberName> listEntryPoints(String className) {
-        List<MemberName> methods = new ArrayList<>();
-        List<ClassModel> hierarchy = classes.listHierarchy(className);
-        for (ClassModel model : hierarchy) {
-            String parentName = model.superclass().orElseThrow().asInternalName();
-            boolean isRecord = parentName.equals("java/lang/Record");
-            boolean hasSupertype =
-                    hierarchy.size() > 1
-                            || !model.interfaces().isEmpty()
-                            || !(isRecord || parentName.equals("java/lang/Object"));
-            Set<String> indirectNames = new HashSet<>(OBJECT_METHOD_NAMES);
-            listComponents(model)
-                    .forEach(component -> indirectNames.add(component.name().stringValue()));
-            for (MethodModel method : model.methods()) {
-                String name = method.methodName().stringValue();
-                boolean isEntryPoint =
-                        switch (name) {
-                            case "<init>" -> isRecord;
-                            case "<clinit>" -> model.flags().has(AccessFlag.ENUM);
-                            default ->
-                                    (hasSupertype || indirectNames.contains(name))
-                                            && !method.flags().has(AccessFlag.STATIC)
-                                            && !method.flags().has(AccessFlag.PRIVATE)
-                                            && !method.methodType()
-                                                    .equalsString(StaticFields.DEFINE_DESCRIPTOR);
-                        };
-                if (isEntryPoint) {
-                    methods.add(
-                            MemberName.fromInternalName(
-                                    model.thisClass().asInternalName(),
-                                    name,
-                                    method.methodType().stringValue()));
-                }
-            }
+    private void addInstances(String className) {
+        addClass(className);
+        if (instantiatedClassNames.add(className)) {
+            List<ClassModel> hierarchy = classes.listHierarchy(className);
+            hierarchy.forEach(model -> addMembers(model, hierarchy.size() > 1));
         }
-        methods.sort(Comparator.comparing(MemberName::toString));
-        return methods;
     }
 
-    private static List<RecordComponentInfo> listComponents(ClassModel model) {
-        return model.findAttribute(Attributes.record())
-                .map(RecordAttribute::components)
-                .orElse(List.of());
+    private void addMembers(ClassModel model, boolean isInHierarchy) {
+        String className = JobClasses.getClassName(model.thisClass());
+        List<String> supertypeNames = JobClasses.listSupertypeNames(model);
+        addAnnotations(model);
+        boolean isRecord = supertypeNames.contains(Record.class.getName());
+        boolean exposesAllMembers = scope == Scope.TASK_WITH_LIBRARIES && !isJobClass(className);
+        if (isRecord || exposesAllMembers) {
+            model.fields().forEach(this::addField);
+        }
+        Set<String> callbackNames = new HashSet<>(CALLBACK_NAMES);
+        if (isRecord) {
+            // Codecs and formats call a record's constructor and accessors.
+            callbackNames.add("<init>");
+            for (RecordComponentInfo component :
+                    model.findAttribute(Attributes.record())
+                            .map(RecordAttribute::components)
+                            .orElse(List.of())) {
+                callbackNames.add(component.name().stringValue());
+                addAnnotations(component);
+            }
+        }
+        boolean canOverride =
+                supertypeNames.size() > 1
+                        || !(isRecord || supertypeNames.contains(Object.class.getName()))
+                        || isInHierarchy
+                        || model.flags().has(AccessFlag.INTERFACE);
+        model.methods().stream()
+                .filter(
+                        method ->
+                                exposesAllMembers
+                                        ? !method.flags().has(AccessFlag.SYNTHETIC)
+                                        : callbackNames.contains(method.methodName().stringValue())
+                                                || (canOverride && isVirtual(method)))
+                .sorted(Comparator.comparing(method -> getName(className, method).toString()))
+                .forEach(
+                        method -> {
+                            pendingMethods.add(getName(className, method));
+                            addAnnotations(method);
+                        });
     }
 
-    /** Returns the classes of a record's components, with their type arguments. */
-    private static Stream<String> listComponentClasses(ClassModel model) {
-        return listComponents(model).stream()
-                .map(
-                        component ->
-                                component
-                                        .findAttribute(Attributes.signature())
-                                        .map(SignatureAttribute::signature)
-                                        .orElse(component.descriptor()))
-                .flatMap(signature -> CLASS_IN_SIGNATURE.matcher(signature).results())
-                .map(match -> match.group(1).replace('/', '.'));
+    private void addField(FieldModel field) {
+        if (!field.flags().has(AccessFlag.STATIC)) {
+            CharSequence signature =
+                    field.findAttribute(Attributes.signature())
+                            .map(SignatureAttribute::signature)
+                            .orElse(field.fieldType());
+            hash.putString(field.fieldName() + " " + signature).putInt(field.flags().flagsMask());
+            addAnnotations(field);
+            addSignatureInstances(signature);
+        }
     }
 
-    private Body digestBody(MemberName method) {
-        List<CodeElement> elements =
-                classes.findMethod(method)
-                        .flatMap(MethodModel::code)
-                        .map(CodeModel::elementList)
-                        .orElse(List.of());
-        BodyDigester digester = new BodyDigester(elements);
-        if (elements.isEmpty() || !method.name().startsWith("lambda$")) {
-            digester.addMember(method);
-        }
-        if (method.name().equals("<init>")) {
-            Stream.concat(
-                            Stream.of(method.className()),
-                            classes.findClass(method.className()).stream()
-                                    .flatMap(CodeDigester::listComponentClasses))
-                    .forEach(className -> digester.callees.addAll(listEntryPoints(className)));
-        }
-        elements.forEach(digester::addElement);
-        return new Body(
-                digester.hash.getAsLong(),
-                digester.callees,
-                digester.usesLibrary,
-                digester.staticFields);
+    private void addAnnotations(AttributedElement element) {
+        String text =
+                List.of(
+                                element.findAttribute(Attributes.runtimeVisibleAnnotations())
+                                        .map(attribute -> attribute.annotations()),
+                                element.findAttribute(
+                                                Attributes.runtimeVisibleParameterAnnotations())
+                                        .map(attribute -> attribute.parameterAnnotations()),
+                                element.findAttribute(Attributes.annotationDefault())
+                                        .map(attribute -> attribute.defaultValue()))
+                        .toString();
+        hash.putString(text);
+        // A library's annotation, such as @Nullable, runs none of its code.
+        CLASS_IN_SIGNATURE
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1).replace('/', '.'))
+                .filter(className -> classes.findClass(className).isPresent())
+                .forEach(this::addInstances);
     }
 
-    private final class BodyDigester {
-        final HashStream64 hash = Hashing.xxh3_64().hashStream();
-        final List<MemberName> callees = new ArrayList<>();
-        final Set<MemberName> staticFields = new HashSet<>();
-        final Map<Label, Integer> instructionIndexesByLabel = new HashMap<>();
-        boolean usesLibrary;
+    private static boolean isVirtual(MethodModel method) {
+        return !method.flags().has(AccessFlag.STATIC)
+                && !method.flags().has(AccessFlag.PRIVATE)
+                && !method.methodName().equalsString("<init>")
+                && !method.methodType().equalsString(StaticFields.DEFINE_DESCRIPTOR);
+    }
 
-        BodyDigester(List<CodeElement> elements) {
-            int instructionIndex = 0;
-            for (CodeElement element : elements) {
-                if (element instanceof LabelTarget target) {
-                    instructionIndexesByLabel.put(target.label(), instructionIndex);
-                } else if (element instanceof Instruction) {
-                    instructionIndex++;
-                }
-            }
-        }
-
-        void addElement(CodeElement element) {
-            // The width of an ldc depends on the size of the constant pool.
-            if (element instanceof Instruction instruction
-                    && !(element instanceof ConstantInstruction)) {
-                hash.putInt(instruction.opcode().bytecode());
-            }
-            switch (element) {
-                case ConstantInstruction constant -> addConstant(constant.constantValue());
-                case InvokeInstruction call -> callees.add(StaticFields.getName(call.method()));
-                case FieldInstruction access -> addFieldAccess(access);
-                case InvokeDynamicInstruction call -> addDynamicCall(call);
-
-                case BranchInstruction branch -> addLabel(branch.target());
-                case TableSwitchInstruction table -> addCases(table.cases(), table.defaultTarget());
-                case LookupSwitchInstruction table ->
-                        addCases(table.cases(), table.defaultTarget());
-                case ExceptionCatch handler -> {
-                    hash.putString(
-                            handler.catchType().map(type -> type.asInternalName()).orElse(""));
-                    List.of(handler.tryStart(), handler.tryEnd(), handler.handler())
-                            .forEach(this::addLabel);
-                }
-                // The text has the operands: a slot, an increment or a type's name.
-                case Instruction other -> hash.putString(other.toString());
-                default -> {}
-            }
-        }
-
-        void addMember(MemberName member) {
-            hash.putString(member.toString());
-            usesLibrary |= classes.isThirdPartyClass(member.className());
-            // Code can reach an enum's constants without naming them. The labels of a switch over
-            // an enum are in the initializer of a synthetic class.
-            if (member.name().startsWith("$SwitchMap$")
-                    || classes.findClass(member.className())
-                            .filter(model -> model.flags().has(AccessFlag.ENUM))
-                            .isPresent()) {
-                callees.add(StaticFields.getInitializer(member.className()));
-            }
-        }
-
-        private void addFieldAccess(FieldInstruction access) {
-            MemberName field = StaticFields.getName(access.field());
-            addMember(field);
-            if (access.opcode() == Opcode.GETSTATIC) {
-                staticFields.add(field);
-            }
-        }
-
-        private void addConstant(Object constant) {
-            hash.putString(constant.getClass().getName()).putString(constant.toString());
-        }
-
-        private void addDynamicCall(InvokeDynamicInstruction call) {
-            hash.putString(call.name().stringValue()).putString(call.type().stringValue());
-            for (LoadableConstantEntry argument : call.invokedynamic().bootstrap().arguments()) {
-                if (argument instanceof MethodHandleEntry handle) {
-                    callees.add(StaticFields.getName(handle.reference()));
-                } else {
-                    addConstant(argument.constantValue());
-                }
-            }
-        }
-
-        private void addCases(List<SwitchCase> cases, Label defaultTarget) {
-            for (SwitchCase switchCase : cases) {
-                hash.putInt(switchCase.caseValue());
-                addLabel(switchCase.target());
-            }
-            addLabel(defaultTarget);
-        }
-
-        private void addLabel(Label label) {
-            hash.putInt(instructionIndexesByLabel.getOrDefault(label, -1));
-        }
+    private static MemberName getName(String className, MethodModel method) {
+        return new MemberName(
+                className, method.methodName().stringValue(), method.methodType().stringValue());
     }
 }

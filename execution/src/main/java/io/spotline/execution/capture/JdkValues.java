@@ -9,19 +9,26 @@ import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
 import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.security.Key;
 import java.text.DecimalFormat;
-import java.text.Format;
 import java.text.SimpleDateFormat;
+import java.time.MonthDay;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
@@ -36,25 +43,128 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the JDK's value types through their public methods, which are stable across releases. */
 final class JdkValues {
     private static final int CHUNK_BYTES = 1 << 16;
 
+    private static final Pattern IDENTITY_HASH_CODE =
+            Pattern.compile("(/0x\\p{XDigit}+)?@\\p{XDigit}+");
+
+    /** The types whose implementations in the JDK {@link #listAllComponents} reads completely. */
+    private static final List<Class<?>> COMPLETE_TYPES =
+            List.of(
+                    StringBuilder.class,
+                    StringBuffer.class,
+                    Byte.class,
+                    Short.class,
+                    Float.class,
+                    BigInteger.class,
+                    BigDecimal.class,
+                    AtomicInteger.class,
+                    AtomicLong.class,
+                    LongAdder.class,
+                    AtomicBoolean.class,
+                    AtomicIntegerArray.class,
+                    AtomicLongArray.class,
+                    AtomicReference.class,
+                    AtomicReferenceArray.class,
+                    Path.class,
+                    File.class,
+                    URI.class,
+                    Locale.class,
+                    Charset.class,
+                    ZoneId.class,
+                    MathContext.class,
+                    Class.class,
+                    Pattern.class,
+                    IvParameterSpec.class,
+                    SecretKeySpec.class,
+                    Temporal.class,
+                    TemporalAmount.class,
+                    MonthDay.class,
+                    ByteOrder.class,
+                    ByteBuffer.class,
+                    DecimalFormat.class,
+                    DateTimeFormatter.class,
+                    ReentrantLock.class,
+                    VarHandle.class);
+
     private JdkValues() {}
+
+    static boolean hasCompleteComponents(Class<?> type) {
+        return Object.class.getModule().equals(type.getModule())
+                && COMPLETE_TYPES.stream().anyMatch(known -> known.isAssignableFrom(type));
+    }
+
+    /**
+     * Returns the whole state of {@code value}.
+     *
+     * @throws UnsupportedOperationException if some of it cannot be read
+     */
+    static List<? extends @Nullable Object> listAllComponents(Object value) {
+        if (!hasCompleteComponents(value.getClass())) {
+            throw createUnreadableException(value);
+        }
+        return switch (value) {
+            case ByteBuffer buffer ->
+                    List.of(
+                            hashSegment(MemorySegment.ofBuffer(buffer.duplicate().clear())),
+                            buffer.position(),
+                            buffer.limit(),
+                            buffer.order());
+            case DecimalFormat _, Pattern _, ReentrantLock _ -> List.of(serializeValue(value));
+            case ByteOrder order -> List.of(order.toString());
+            case VarHandle handle -> listArrayViewComponents(handle);
+            // The description of a text field omits the texts that a builder was given.
+            case DateTimeFormatter format
+                    when format.toString().contains("Text(")
+                            || IDENTITY_HASH_CODE.matcher(format.toString()).find() ->
+                    throw createUnreadableException(value);
+            case DateTimeFormatter format ->
+                    Arrays.asList(
+                            format.toString(),
+                            format.getZone(),
+                            format.getLocale(),
+                            format.getDecimalStyle().toString(),
+                            format.getResolverStyle(),
+                            String.valueOf(format.getResolverFields()),
+                            String.valueOf(format.getChronology()));
+            default -> listComponents(value);
+        };
+    }
+
+    /** A view of a byte array reveals its byte order only in the values that it reads. */
+    private static List<Object> listArrayViewComponents(VarHandle handle) {
+        if (!handle.coordinateTypes().equals(List.of(byte[].class, int.class))
+                || !handle.getClass().getName().contains("VarHandleByteArrayAs")) {
+            throw createUnreadableException(handle);
+        }
+        return List.of((Object) handle.get(new byte[] {1, 2, 3, 4, 5, 6, 7, 8}, 0));
+    }
+
+    private static UnsupportedOperationException createUnreadableException(Object value) {
+        return new UnsupportedOperationException("Cannot read the state of " + value.getClass());
+    }
 
     /** Returns what determines {@code value}; nothing for a thread, stream, lock or the like. */
     @SuppressWarnings("JavaUtilDate")
@@ -66,7 +176,6 @@ final class JdkValues {
                     Path _,
                     File _,
                     URI _,
-                    URL _,
                     InetAddress _,
                     Locale _,
                     Charset _,
@@ -82,6 +191,9 @@ final class JdkValues {
                     AtomicIntegerArray _,
                     AtomicLongArray _ ->
                     List.of(value.toString());
+            // Each process has the job's jar at another path.
+            case URL url -> List.of(url.toString().replaceFirst("^jar:file:.*?!/", ""));
+            case Proxy proxy -> List.of(Proxy.getInvocationHandler(proxy));
             case Enum<?> constant -> List.of(constant.name());
             case Class<?> type -> List.of(type.isHidden() ? "" : type.getName());
             case Pattern pattern -> List.of(pattern.pattern(), pattern.flags());
@@ -90,7 +202,10 @@ final class JdkValues {
             case TimeZone zone -> List.of(zone.getID());
             // The locale of a format is the machine's default unless the job sets it, and is rarely
             // used.
-            case DateTimeFormatter format -> Arrays.asList(format.toString(), format.getZone());
+            case DateTimeFormatter format ->
+                    Arrays.asList(
+                            IDENTITY_HASH_CODE.matcher(format.toString()).replaceAll(""),
+                            format.getZone());
             case SimpleDateFormat format -> List.of(format.toPattern());
             case DecimalFormat format -> List.of(format.toPattern());
             case BitSet bits -> List.of(bits.toLongArray());
@@ -105,18 +220,14 @@ final class JdkValues {
             case MemorySegment segment -> List.of(hashSegment(segment));
             // Subclasses such as ThreadLocalRandom and SecureRandom cannot have a repeatable state.
             case Random random when random.getClass() == Random.class ->
-                    List.of(serializeRandom(random));
+                    List.of(serializeValue(random));
+            case SplittableRandom random ->
+                    ValueShapes.findFields(SplittableRandom.class, "seed", "gamma").stream()
+                            .map(field -> ValueShapes.readField(field, random))
+                            .toList();
+            case RandomGenerator _ -> throw createUnreadableException(value);
             default -> List.of();
         };
-    }
-
-    /** Returns whether the digest of {@code value} omits a locale, zone, order or seed. */
-    static boolean hasUnlistedState(Object value) {
-        return value instanceof DateTimeFormatter
-                || value instanceof Format
-                || value instanceof Calendar
-                || value instanceof PriorityQueue
-                || (value instanceof Random && value.getClass() != Random.class);
     }
 
     static long hashPrimitiveArray(Object array) {
@@ -157,11 +268,14 @@ final class JdkValues {
         return hash.getAsLong();
     }
 
-    /** The serialized form is the only way to read the seed without advancing it. */
-    private static byte[] serializeRandom(Random random) {
+    /**
+     * The serialized form is the only way to read a seed without advancing it, or all settings of a
+     * format.
+     */
+    private static byte[] serializeValue(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
-            output.writeObject(random);
+            output.writeObject(value);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -1,19 +1,29 @@
 package io.spotline.execution.capture;
 
+import io.spotline.api.Job;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.LocalVariableInfo;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The job's own classes, as opposed to the libraries in its jar. Libraries keep seeds, timestamps
@@ -24,6 +34,8 @@ final class JobClasses {
     private final Class<?> jobClass;
     private final String packagePrefix;
     private final Map<String, Optional<ClassModel>> modelsByName = new HashMap<>();
+    private final Map<MemberName, MethodBody> bodiesByMethod = new HashMap<>();
+    private @Nullable JarContent jarContent;
 
     JobClasses(Class<?> jobClass) {
         this.jobClass = jobClass;
@@ -54,7 +66,9 @@ final class JobClasses {
     /** Returns whether the class belongs neither to the job, nor to Spotline, nor to the JDK. */
     boolean isThirdPartyClass(String className) {
         return !hasOwnPackage(className)
-                && !className.startsWith("io.spotline.")
+                && !className.startsWith("io.spotline.api.")
+                && !className.startsWith("io.spotline.genomics.")
+                && !className.startsWith("io.spotline.execution.")
                 && !className.startsWith("java.")
                 && !className.startsWith("[")
                 && ClassLoader.getPlatformClassLoader()
@@ -69,6 +83,76 @@ final class JobClasses {
                 : Optional.empty();
     }
 
+    JarContent getJarContent() {
+        if (jarContent == null) {
+            jarContent = new JarContent(this);
+        }
+        return jarContent;
+    }
+
+    /** Returns an empty body for a method that is abstract, or not the job's own. */
+    MethodBody getBody(MemberName method) {
+        return bodiesByMethod.computeIfAbsent(
+                method,
+                _ ->
+                        new MethodBody(
+                                findMethod(method)
+                                        .flatMap(MethodModel::code)
+                                        .map(CodeModel::elementList)
+                                        .orElse(List.of())));
+    }
+
+    /**
+     * Returns the own classes that a library may instantiate by name: those with a library's
+     * supertype, and those with instance methods that no own code instantiates.
+     */
+    List<String> listPluginClasses() {
+        Set<String> instantiatedNames =
+                getJarContent().ownClassNames.stream()
+                        .flatMap(name -> findClass(name).stream())
+                        .flatMap(
+                                model ->
+                                        StreamSupport.stream(
+                                                model.constantPool().spliterator(), false))
+                        .flatMap(
+                                entry ->
+                                        entry instanceof MethodRefEntry method
+                                                        && method.name().equalsString("<init>")
+                                                ? Stream.of(getClassName(method.owner()))
+                                                : Stream.empty())
+                        .collect(Collectors.toSet());
+        return getJarContent().ownClassNames.stream()
+                .filter(name -> isPluginClass(name, instantiatedNames))
+                .toList();
+    }
+
+    private boolean isPluginClass(String className, Set<String> instantiatedNames) {
+        List<ClassModel> hierarchy = listHierarchy(className);
+        List<String> supertypeNames =
+                hierarchy.stream().flatMap(model -> listSupertypeNames(model).stream()).toList();
+        return !supertypeNames.contains(Job.class.getName())
+                && (supertypeNames.stream().anyMatch(this::isThirdPartyClass)
+                        || (!instantiatedNames.contains(className)
+                                && hierarchy.stream()
+                                        .flatMap(model -> model.methods().stream())
+                                        .anyMatch(
+                                                method ->
+                                                        !method.flags().has(AccessFlag.STATIC)
+                                                                && !method.methodName()
+                                                                        .equalsString("<init>"))));
+    }
+
+    /** Returns the direct superclass and interfaces. */
+    static List<String> listSupertypeNames(ClassModel model) {
+        return Stream.concat(model.superclass().stream(), model.interfaces().stream())
+                .map(JobClasses::getClassName)
+                .toList();
+    }
+
+    static String getClassName(ClassEntry entry) {
+        return entry.asInternalName().replace('/', '.');
+    }
+
     /** Returns the class and its supertypes, as far as they are the job's own. */
     List<ClassModel> listHierarchy(String className) {
         List<ClassModel> models = new ArrayList<>();
@@ -76,20 +160,8 @@ final class JobClasses {
                 .ifPresent(
                         model -> {
                             models.add(model);
-                            model.superclass()
-                                    .ifPresent(
-                                            parent ->
-                                                    models.addAll(
-                                                            listHierarchy(
-                                                                    parent.asInternalName()
-                                                                            .replace('/', '.'))));
-                            model.interfaces()
-                                    .forEach(
-                                            parent ->
-                                                    models.addAll(
-                                                            listHierarchy(
-                                                                    parent.asInternalName()
-                                                                            .replace('/', '.'))));
+                            listSupertypeNames(model)
+                                    .forEach(name -> models.addAll(listHierarchy(name)));
                         });
         return models;
     }
@@ -122,7 +194,7 @@ final class JobClasses {
     }
 
     /** True below the first two components of the job's package, and in packages with fewer. */
-    private boolean hasOwnPackage(String className) {
+    boolean hasOwnPackage(String className) {
         return className.startsWith(packagePrefix)
                 || className.indexOf('.') == className.lastIndexOf('.');
     }

@@ -5,4 +5,4 @@ package io.spotline.execution.capture;
  * StageIdentity}.
  */
 public record OperatorIdentity(
-        long codeDigest, long valueDigest, boolean isUnknown, boolean isOpaque) {}
+        long codeDigest, long valueDigest, long jarDigest, boolean isUnknown, boolean isOpaque) {}

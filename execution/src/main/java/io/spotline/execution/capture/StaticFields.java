@@ -1,19 +1,10 @@
 package io.spotline.execution.capture;
 
+import io.spotline.execution.capture.ValueDigester.Digest;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.constantpool.LoadableConstantEntry;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodHandleEntry;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,8 +58,8 @@ final class StaticFields {
     }
 
     /**
-     * Returns the accessible field, without initializing its class. Empty if the field is excluded
-     * from the comparison.
+     * Returns the accessible field, without initializing its class. Empty if the field is synthetic
+     * or outside the jar.
      */
     Optional<Field> resolveField(MemberName name) {
         try {
@@ -78,14 +69,7 @@ final class StaticFields {
                 return Optional.empty();
             }
             return findDeclaredField(owner, name.name())
-                    .filter(
-                            field ->
-                                    !field.isSynthetic()
-                                            && !Modifier.isTransient(field.getModifiers()))
-                    .filter(
-                            field ->
-                                    classes.isOwnClass(field.getType())
-                                            || !ValueShapes.isLogger(field.getType()))
+                    .filter(field -> !field.isSynthetic())
                     .filter(Field::trySetAccessible);
         } catch (ClassNotFoundException | LinkageError _) {
             // Code that refers to an absent optional dependency fails only if it runs.
@@ -110,8 +94,23 @@ final class StaticFields {
         }
     }
 
+    /** Initializes the class of the static {@code field}, if that is possible before any task. */
+    Digest digestField(Field field, ValueDigester digester) {
+        if (!canInitializeEarly(field.getDeclaringClass())) {
+            return Digest.UNKNOWN;
+        }
+        Object value;
+        try {
+            value = ValueShapes.readField(field, null);
+        } catch (Error _) {
+            // The initializer needs a file, a native library or memory that this machine lacks.
+            return Digest.UNKNOWN;
+        }
+        return digester.digestValue(value);
+    }
+
     /** False if the initializer reads a static variable that a task may have yet to assign. */
-    boolean canInitializeEarly(Class<?> type) {
+    private boolean canInitializeEarly(Class<?> type) {
         return type == classes.getJobClass()
                 || findFields(List.of(getInitializer(type.getName()))).stream()
                         .noneMatch(
@@ -257,41 +256,13 @@ final class StaticFields {
     }
 
     private References scanMethod(MemberName method) {
-        References references =
-                new References(
-                        new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        MethodBody body = classes.getBody(method);
+        List<MemberName> callbacks = new ArrayList<>(body.callbacks);
+        callbacks.addAll(body.operatorFunctions);
         if (method.name().equals("<init>")) {
-            references.callbacks().addAll(listEntryPoints(method.className()));
+            callbacks.addAll(listEntryPoints(method.className()));
         }
-        List<CodeElement> elements =
-                classes.findMethod(method)
-                        .flatMap(MethodModel::code)
-                        .map(CodeModel::elementList)
-                        .orElse(List.of());
-        for (CodeElement element : elements) {
-            if (element instanceof FieldInstruction access && access.opcode() == Opcode.GETSTATIC) {
-                references.fields().add(getName(access.field()));
-            } else if (element instanceof FieldInstruction access
-                    && access.opcode() == Opcode.PUTSTATIC) {
-                references.assignedFields().add(getName(access.field()));
-            } else if (element instanceof InvokeInstruction call) {
-                references.methods().add(getName(call.method()));
-            } else if (element instanceof InvokeDynamicInstruction call) {
-                for (LoadableConstantEntry argument :
-                        call.invokedynamic().bootstrap().arguments()) {
-                    if (argument instanceof MethodHandleEntry handle) {
-                        references.callbacks().add(getName(handle.reference()));
-                    }
-                }
-            }
-        }
-        return references;
-    }
-
-    static MemberName getName(MemberRefEntry member) {
-        return MemberName.fromInternalName(
-                member.owner().asInternalName(),
-                member.name().stringValue(),
-                member.type().stringValue());
+        return new References(
+                body.calledMethods, callbacks, body.readStaticFields, body.assignedStaticFields);
     }
 }

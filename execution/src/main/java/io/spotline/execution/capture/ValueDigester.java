@@ -45,7 +45,9 @@ final class ValueDigester {
     private static final int REFINEMENT_ROUND_COUNT = 4;
 
     /** The digest of a value, and the job's own classes of which it contains instances. */
-    record Digest(long value, Set<Class<?>> ownTypes) {}
+    record Digest(long value, Set<Class<?>> ownTypes) {
+        static final Digest UNKNOWN = new Digest(UNKNOWN_DIGEST, Set.of());
+    }
 
     private record Edge(int position, Vertex target) {}
 
@@ -92,14 +94,14 @@ final class ValueDigester {
         }
     }
 
-    private final ValueShapes shapes;
+    final ShapeReader shapes;
     private final IdentityHashMap<Object, Vertex> verticesByObject = new IdentityHashMap<>();
     private final Deque<Vertex> incompleteVertices = new ArrayDeque<>();
     private final Set<Object> unknownValues = Collections.newSetFromMap(new IdentityHashMap<>());
     private long visitCount;
     private long openEdgeCount;
 
-    ValueDigester(ValueShapes shapes) {
+    ValueDigester(ShapeReader shapes) {
         this.shapes = shapes;
     }
 
@@ -111,8 +113,9 @@ final class ValueDigester {
         if (root != null) {
             return new Digest(root.digest, root.ownTypes);
         }
-        Set<Class<?>> ownTypes = shapes.getShape(value.getClass()).ownTypes();
+        Set<Class<?>> ownTypes = Set.of();
         try {
+            ownTypes = shapes.getShape(value.getClass()).ownTypes();
             root = unknownValues.contains(value) ? null : traverseGraph(value);
         } catch (RuntimeException | LinkageError | StackOverflowError _) {
             // A library's collection can load its elements lazily, or change concurrently.
@@ -193,7 +196,7 @@ final class ValueDigester {
             List<?> components = shapes.listComponents(object, shape);
             vertex = new Vertex(object, visitCount++, components.iterator(), true);
             vertex.childSum = shape.typeDigest();
-            vertex.ownTypes = shapes.findOwnTypes(object, shape, components.size());
+            vertex.ownTypes = shapes.findOwnTypes(object, shape);
             if (shape.kind() == Kind.PRIMITIVE_ARRAY) {
                 vertex.weight += Array.getLength(object) / Long.BYTES;
             }
@@ -282,6 +285,8 @@ final class ValueDigester {
             case Long number -> HASHER.hashLongLongToLong(1, number);
             case Integer number -> HASHER.hashLongLongToLong(2, number);
             case Double number -> HASHER.hashLongLongToLong(3, Double.doubleToLongBits(number));
+            case Boolean flag -> HASHER.hashLongLongToLong(4, flag ? 1 : 0);
+            case Character character -> HASHER.hashLongLongToLong(5, character);
             default -> ValueShapes.hashText(value.toString());
         };
     }

@@ -1,19 +1,18 @@
 package io.spotline.execution.capture;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.api.Counter;
 import io.spotline.api.Dataset;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,14 @@ import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which parts of an object count as its value. */
-final class ValueShapes {
+/**
+ * Reads values for the check of the definition, without the parts that may differ between
+ * processes.
+ */
+final class ValueShapes implements ShapeReader {
     /** The JDK packages whose functions wrap other functions, and which bin/spotline opens. */
     private static final Set<String> OPEN_PACKAGES =
             Set.of(
@@ -37,9 +38,6 @@ final class ValueShapes {
                     "java.util.function",
                     "java.util.regex",
                     "java.util.stream");
-
-    /** Among the own types of a value, stands for state that its digest does not cover. */
-    static final Class<?> OPAQUE_TYPE = Void.class;
 
     private static final Pattern CACHED_HASH_NAME =
             Pattern.compile("(?i)_?(cached|memoized)?_?hash_?(code)?");
@@ -67,17 +65,11 @@ final class ValueShapes {
     private final Map<Class<?>, Shape> shapesByType = new HashMap<>();
 
     private final boolean readsLibraryFields;
-    private final @Nullable CodeDigester code;
+
     private boolean hasOmittedFields;
 
     /** Only a library knows which of its fields are caches, timestamps or identifiers. */
     ValueShapes(JobClasses classes, boolean readsLibraryFields) {
-        this(classes, readsLibraryFields, null);
-    }
-
-    /** For the comparison of two jobs: {@code code} identifies a lambda instead of its name. */
-    ValueShapes(JobClasses classes, boolean readsLibraryFields, @Nullable CodeDigester code) {
-        this.code = code;
         this.classes = classes;
         this.readsLibraryFields = readsLibraryFields;
     }
@@ -87,52 +79,59 @@ final class ValueShapes {
         return hasOmittedFields;
     }
 
-    Shape getShape(Class<?> type) {
+    @Override
+    public Shape getShape(Class<?> type) {
         return shapesByType.computeIfAbsent(type, this::createShape);
     }
 
-    /** Returns the static fields that the digested code of {@code type} reads, if code counts. */
-    Set<MemberName> findReadFields(Class<?> type) {
-        return code == null ? Set.of() : code.digestType(type).staticFields();
-    }
-
-    /** Returns the own types of an object that has {@code componentCount} components. */
-    Set<Class<?>> findOwnTypes(Object value, Shape shape, int componentCount) {
-        boolean isOpaque =
-                code != null
-                        && ((shape.kind() == Kind.JDK_VALUE && componentCount == 0)
-                                || JdkValues.hasUnlistedState(value)
-                                || (shape.kind() == Kind.FIELDS && isClosed(value.getClass()))
-                                || value instanceof Pipeline
-                                || value instanceof WeakHashMap
-                                || (shape.ownTypes().isEmpty() && value instanceof AutoCloseable)
-                                || (classes.isLibraryClass(value.getClass())
-                                        && !value.getClass().getName().startsWith("io.spotline.")));
-        return isOpaque && !isLogger(value.getClass())
-                ? Stream.concat(Stream.of(OPAQUE_TYPE), shape.ownTypes().stream())
-                        .collect(Collectors.toSet())
-                : shape.ownTypes();
-    }
-
-    /** Returns the parts of {@code value} in a fixed order. */
-    List<? extends @Nullable Object> listComponents(Object value, Shape shape) {
+    @Override
+    public List<? extends @Nullable Object> listComponents(Object value, Shape shape) {
         return switch (shape.kind()) {
             case OBJECT_ARRAY -> Arrays.asList((Object[]) value);
             case PRIMITIVE_ARRAY -> List.of(JdkValues.hashPrimitiveArray(value));
             case JDK_VALUE -> JdkValues.listComponents(value);
-            case FIELDS, COLLECTION -> {
-                List<@Nullable Object> components = new ArrayList<>(shape.fields().size() + 1);
-                for (Field field : shape.fields()) {
-                    components.add(readField(field, value));
-                }
-                if (shape.kind() == Kind.COLLECTION) {
-                    addElements(value, components);
-                } else if (value instanceof Enum<?> constant) {
-                    components.add(constant.name());
-                }
+            case FIELDS -> readFields(value, shape);
+            case COLLECTION -> {
+                List<@Nullable Object> components = readFields(value, shape);
+                addElements(value, components);
                 yield components;
             }
         };
+    }
+
+    /** Returns a mutable list of the values of the shape's fields, and an enum constant's name. */
+    static List<@Nullable Object> readFields(Object value, Shape shape) {
+        List<@Nullable Object> components = new ArrayList<>(shape.fields().size() + 1);
+        for (Field field : shape.fields()) {
+            components.add(readField(field, value));
+        }
+        if (value instanceof Enum<?> constant) {
+            components.add(constant.name());
+        }
+        return components;
+    }
+
+    /** Returns those of the named fields that {@code type} declares, made accessible. */
+    static List<Field> findFields(Class<?> type, String... names) {
+        List<Field> fields =
+                listDeclaredFields(type).stream()
+                        .filter(field -> List.of(names).contains(field.getName()))
+                        .toList();
+        fields.forEach(field -> field.setAccessible(true));
+        return fields;
+    }
+
+    /** Shorter names come first, which keeps a lambda's arg$2 before its arg$10. */
+    static List<Field> listDeclaredFields(Class<?> type) {
+        return Arrays.stream(type.getDeclaredFields())
+                .sorted(
+                        Comparator.comparingInt((Field field) -> field.getName().length())
+                                .thenComparing(Field::getName))
+                .toList();
+    }
+
+    static Kind getArrayKind(Class<?> type) {
+        return type.componentType().isPrimitive() ? Kind.PRIMITIVE_ARRAY : Kind.OBJECT_ARRAY;
     }
 
     static @Nullable Object readField(Field field, @Nullable Object owner) {
@@ -150,6 +149,7 @@ final class ValueShapes {
         }
         String name = type.getName();
         return name.endsWith(".Logger")
+                || name.equals("java.lang.System$Logger")
                 || name.endsWith(".Log")
                 || name.endsWith(".FluentLogger")
                 || isLogger(type.getSuperclass())
@@ -162,31 +162,27 @@ final class ValueShapes {
                     value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value;
             boolean isOrdered =
                     elements instanceof List
-                            || elements.spliterator().hasCharacteristics(Spliterator.ORDERED)
-                            || (code != null && hasRepeatableOrder(value));
-            Iterator<?> iterator =
-                    value instanceof Map ? copyEntries(elements.iterator()) : elements.iterator();
-            components.add(new Elements(iterator, isOrdered));
+                            || elements.spliterator().hasCharacteristics(Spliterator.ORDERED);
+            components.add(new Elements(iterateElements(value), isOrdered));
         } catch (UnsupportedOperationException _) {
             // A map that only supports lookups has nothing but its fields.
         }
-        if (value instanceof SortedMap<?, ?> map) {
-            components.add(map.comparator());
-        } else if (value instanceof SortedSet<?> set) {
-            components.add(set.comparator());
-        }
+        components.add(findComparator(value));
     }
 
-    /** The order of such a hash table depends on that of its insertions, but not on the process. */
-    private static boolean hasRepeatableOrder(Object value) {
-        Set<?> keys =
-                switch (value) {
-                    case HashMap<?, ?> map -> map.keySet();
-                    case HashSet<?> set -> set;
-                    default -> Set.of();
-                };
-        return !keys.isEmpty()
-                && keys.stream().allMatch(key -> key instanceof String || key instanceof Number);
+    static @Nullable Comparator<?> findComparator(Object collection) {
+        return switch (collection) {
+            case SortedMap<?, ?> map -> map.comparator();
+            case SortedSet<?> set -> set.comparator();
+            default -> null;
+        };
+    }
+
+    /** Returns the elements of a collection, or the entries of a map. */
+    static Iterator<?> iterateElements(Object collection) {
+        return collection instanceof Map<?, ?> map
+                ? copyEntries(map.entrySet().iterator())
+                : ((Collection<?>) collection).iterator();
     }
 
     /** An iterator may reuse its entry object, and an entry may refer to the rest of its bucket. */
@@ -208,28 +204,20 @@ final class ValueShapes {
         boolean isOwn = classes.isOwnClass(type) && !type.isArray();
         Set<Class<?>> ownTypes = isOwn ? Set.of(type) : Set.of();
         if (type.isArray()) {
-            Kind kind =
-                    type.componentType().isPrimitive() ? Kind.PRIMITIVE_ARRAY : Kind.OBJECT_ARRAY;
-            return new Shape(kind, hashText(type.getName()), List.of(), ownTypes);
+            return new Shape(getArrayKind(type), hashText(type.getName()), List.of(), ownTypes);
         }
-        if (Lambdas.isLambda(type) && code != null) {
+        if (Proxy.class.isAssignableFrom(type)) {
+            // The name of a proxy class has a counter of its JVM.
             return new Shape(
-                    Kind.FIELDS, code.digestType(type).digest(), listFields(type), ownTypes);
+                    Kind.JDK_VALUE,
+                    hashText(Arrays.toString(type.getInterfaces())),
+                    List.of(),
+                    Set.of());
         }
         if (Lambdas.isLambda(type)) {
             String methods =
                     classes.isOwnClass(type) ? Lambdas.listCalledMethods(type).toString() : "";
             return new Shape(Kind.FIELDS, hashText(methods), listFields(type), ownTypes);
-        }
-        if (code != null && !isOwn && Counter.class.isAssignableFrom(type)) {
-            // Its index depends on the other counters.
-            return new Shape(
-                    Kind.FIELDS,
-                    0,
-                    listFields(type).stream()
-                            .filter(field -> field.getType() == String.class)
-                            .toList(),
-                    ownTypes);
         }
         if (!isOwn && isOpaque(type)) {
             return new Shape(Kind.FIELDS, 0, List.of(), ownTypes);
@@ -270,12 +258,10 @@ final class ValueShapes {
                         && !Collection.class.isAssignableFrom(type)
                         && !Map.class.isAssignableFrom(type))
                 || WeakHashMap.class.isAssignableFrom(type)
-                || (!classes.isInJar(type)
-                        && type.getName().startsWith("io.spotline.execution.")
-                        && (code == null || isGraph(type)));
+                || (!classes.isInJar(type) && type.getName().startsWith("io.spotline.execution."));
     }
 
-    private static boolean isGraph(Class<?> type) {
+    static boolean isGraph(Class<?> type) {
         return Stream.of(Pipeline.class, Dataset.class, KeyedDataset.class)
                 .anyMatch(api -> api.isAssignableFrom(type));
     }
@@ -287,18 +273,13 @@ final class ValueShapes {
         List<Field> fields = new ArrayList<>();
         Class<?> owner = type;
         do {
-            Field[] declaredFields;
+            List<Field> declaredFields;
             try {
-                declaredFields = owner.getDeclaredFields();
+                declaredFields = listDeclaredFields(owner);
             } catch (LinkageError _) {
                 // A field has the type of an absent optional dependency.
-                declaredFields = new Field[0];
+                declaredFields = List.of();
             }
-            // Shorter names first, which keeps a lambda's arg$2 before its arg$10.
-            Arrays.sort(
-                    declaredFields,
-                    Comparator.comparingInt((Field field) -> field.getName().length())
-                            .thenComparing(Field::getName));
             for (Field field : declaredFields) {
                 if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
                         && !isCachedHashCode(field, type)) {
@@ -328,11 +309,11 @@ final class ValueShapes {
     }
 
     /** Returns whether reflection cannot read the fields of {@code type}. */
-    private static boolean isClosed(Class<?> type) {
+    static boolean isClosed(Class<?> type) {
         return isInJdk(type) && !OPEN_PACKAGES.contains(type.getPackageName());
     }
 
-    private static boolean isInJdk(Class<?> type) {
+    static boolean isInJdk(Class<?> type) {
         return type.getModule().isNamed();
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -22,11 +23,22 @@ import java.util.stream.Stream;
  * pipeline and an interpreter's script, but not what those load. Thread-safe.
  */
 public final class ProgramDigester {
-    private static final Pattern OUTPUT_REDIRECTION = Pattern.compile(">\\s*['\"]?/\\S*");
-    private static final Pattern WORD_SEPARATOR = Pattern.compile("[\\s|&;()<>'\"`=,]+");
+    private static final Pattern OUTPUT_REDIRECTION =
+            Pattern.compile(">\\s*('/[^']*'|\"/[^\"]*\"|/[^\\s|&;()<>`]*)");
 
-    /** Of a larger file, only the length and this many bytes count. */
-    private static final long MAX_DIGESTED_BYTES = 256 << 20;
+    /**
+     * An argument's syntax is unknown, so each of these readings counts: quoted, escaped, and as a
+     * list.
+     */
+    private static final List<Pattern> WORD_PATTERNS =
+            Stream.of(
+                            "[^']+",
+                            "[^\"]+",
+                            "(?:\\\\.|[^\\s|&;()<>'\"`])++",
+                            "[^\\s|&;()<>'\"`=,:]+",
+                            "[^'\"=,:]+")
+                    .map(Pattern::compile)
+                    .toList();
 
     private record FileVersion(Map<String, Object> attributes, long digest) {}
 
@@ -41,10 +53,19 @@ public final class ProgramDigester {
         }
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         for (String argument : arguments) {
+            String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
             Stream.concat(
                             Stream.of(argument),
-                            WORD_SEPARATOR.splitAsStream(
-                                    OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ")))
+                            WORD_PATTERNS.stream()
+                                    .flatMap(pattern -> pattern.matcher(text).results())
+                                    .map(MatchResult::group))
+                    // An option can precede a path without a separator, as in -f/path.
+                    .flatMap(
+                            word ->
+                                    Stream.of(
+                                            word,
+                                            word.replace("\\", "")
+                                                    .replaceFirst("^[-@][^/]*/", "/")))
                     .distinct()
                     .forEach(word -> hash.putLong(digestWord(word)));
         }
@@ -90,11 +111,7 @@ public final class ProgramDigester {
             // An interrupt would close a channel, and make the file seem unreadable.
             try (InputStream input = new FileInputStream(file.toFile())) {
                 byte[] buffer = new byte[1 << 16];
-                long byteCount = 0;
-                for (int length;
-                        byteCount < MAX_DIGESTED_BYTES
-                                && (length = input.readNBytes(buffer, 0, buffer.length)) > 0;
-                        byteCount += length) {
+                for (int length; (length = input.read(buffer)) >= 0; ) {
                     hash.putBytes(buffer, 0, length);
                 }
             }

@@ -359,13 +359,16 @@ final class GraphDataset<T> implements Dataset<T> {
             Class<R> resultType,
             OperatorFactory<T, R> factory,
             @Nullable PartitionedLookup<T, ?, ?> lookup) {
-        return graph.addDataset(
-                        kind,
-                        new Operation.Narrow(factory, Operation.State.NONE, lookup),
-                        resultType,
-                        List.of(node, table.dataset.node),
-                        table.shuffle.nodeIndex)
-                .addFunctions(table.shuffle.functions.toArray());
+        GraphDataset<R> result =
+                graph.addDataset(
+                                kind,
+                                new Operation.Narrow(factory, Operation.State.NONE, lookup),
+                                resultType,
+                                List.of(node, table.dataset.node),
+                                table.shuffle.nodeIndex)
+                        .addFunctions(table.shuffle.functions.toArray());
+        result.node.tableSignature = table.shuffle.signature;
+        return result;
     }
 
     private <R> GraphDataset<R> addNarrow(

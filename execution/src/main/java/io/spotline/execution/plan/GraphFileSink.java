@@ -274,15 +274,18 @@ record GraphFileSink<S, T>(
 
     private <R> GraphDataset<R> addUserStep(
             String kind, Class<R> resultType, OperatorFactory<S, R> factory) {
-        return dataset.graph
-                .addDataset(
-                        kind,
-                        new Operation.Narrow(
-                                factory.withRejection(OperatorContext.Rejection.FORBIDDEN),
-                                Operation.State.NONE),
-                        resultType,
-                        List.of(dataset.node))
-                .addFunctions(functions.toArray());
+        GraphDataset<R> step =
+                dataset.graph
+                        .addDataset(
+                                kind,
+                                new Operation.Narrow(
+                                        factory.withRejection(OperatorContext.Rejection.FORBIDDEN),
+                                        Operation.State.NONE),
+                                resultType,
+                                List.of(dataset.node))
+                        .addFunctions(functions.toArray());
+        step.node.outputName = outputName;
+        return step;
     }
 
     /** Makes the records of each file adjacent, in their final order. */
@@ -309,19 +312,22 @@ record GraphFileSink<S, T>(
                 Class<R> resultType,
                 OperatorFactory<I, R> factory) {
             GraphDataset<I> parent = (GraphDataset<I>) input;
-            return parent.graph
-                    .addDataset(
-                            "%s (%s %s)".formatted(kind, stepName, output.name()),
-                            new Operation.Narrow(factory, state),
-                            resultType,
-                            headers == null
-                                    ? List.of(parent.node)
-                                    : List.of(parent.node, headers.node),
-                            output.layout(),
-                            output.format().getExtension(),
-                            output.format().getCompression())
-                    .addFunctions(output.requiredKeys())
-                    .addFunctions(formatValues);
+            GraphDataset<R> step =
+                    parent.graph
+                            .addDataset(
+                                    "%s (%s %s)".formatted(kind, stepName, output.name()),
+                                    new Operation.Narrow(factory, state),
+                                    resultType,
+                                    headers == null
+                                            ? List.of(parent.node)
+                                            : List.of(parent.node, headers.node),
+                                    output.layout(),
+                                    output.format().getExtension(),
+                                    output.format().getCompression())
+                            .addFunctions(output.requiredKeys())
+                            .addFunctions(formatValues);
+            step.node.outputName = output.name();
+            return step;
         }
     }
 }

@@ -21,6 +21,10 @@ final class Node {
     boolean isNamedByUser;
     // Whether the last of an aggregation's functions is one that its combiner does not call.
     boolean hasResultFunction;
+    // For a lookup, the signature of its table's key and value order.
+    String tableSignature = "";
+    // For a step of a FileSink, the name of its output.
+    @Nullable String outputName;
     // For pipe and pipeByKey.
     @Nullable Command command;
     // Applied to the stage that the node is a narrow operator of.

@@ -92,11 +92,12 @@ public final class PlannedJob implements LoadedJob {
                 case DefinitionContext.Local _ -> {}
                 case DefinitionContext.Client _ ->
                         stageGraph
-                                .addAllStageIdentities(
-                                        identifier.identifyStages(job.getClass(), stages))
                                 .setCapturedState(
                                         CapturedValues.digestState(
-                                                job.getClass(), graph.listOperatorFunctions()));
+                                                job.getClass(), graph.listOperatorFunctions()))
+                                // Last, because this initializes classes that a worker does not.
+                                .addAllStageIdentities(
+                                        identifier.identifyStages(job.getClass(), stages));
                 case DefinitionContext.Worker(JobStart start) -> {
                     try {
                         checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());

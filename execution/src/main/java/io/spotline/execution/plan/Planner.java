@@ -413,10 +413,14 @@ final class Planner {
         return ((Operation.Shuffle) shuffle.operation).key();
     }
 
+    static String formatSinkName(String outputName) {
+        return "write " + outputName;
+    }
+
     private void planWrite(Node node, Operation.Write write) {
         StageBuilder stage = continueStage(node.parents.getFirst());
         stage.stage.setOutputName(write.outputName()).setFileSuffix(write.fileSuffix());
-        String name = "write " + write.outputName();
+        String name = formatSinkName(write.outputName());
         addStage(stage.buildStage(name, OUTPUT_KIND_SINK, node, write.factory(), NO_SIDE_INPUT));
     }
 
@@ -439,7 +443,8 @@ final class Planner {
             if (keyReuse.isOmitted(shuffle)) {
                 producersByIndex.put(
                         index,
-                        stage.fuseProducer(continueStage(shuffle.parents.getFirst()), shuffle));
+                        stage.fuseProducer(
+                                continueStage(shuffle.parents.getFirst()), shuffle, index));
             } else if (node.operation instanceof Operation.Values) {
                 stage.addInput(plan.stageIndex, INPUT_KIND_SHUFFLE);
             } else {

@@ -34,6 +34,8 @@ final class StageBuilder {
     private Deque<StageInput> inputs = new ArrayDeque<>();
     private @Nullable Command firstCommand;
     private boolean hasReaderCommand;
+    // The tree of the fused producers, with the index of the input that each one replaces.
+    private String fusionSignature = "";
     private String lastName;
     private @Nullable String lastUserName;
 
@@ -54,6 +56,7 @@ final class StageBuilder {
         operatorNodes.addAll(original.operatorNodes);
         readerNode = original.readerNode;
         fusedNodes.addAll(original.fusedNodes);
+        fusionSignature = original.fusionSignature;
         readerType = original.readerType;
         keyLayouts = original.keyLayouts;
         firstCommand = original.firstCommand;
@@ -66,7 +69,8 @@ final class StageBuilder {
      * Puts the steps of {@code producer}, which is discarded, and the omitted {@code shuffle}
      * before the steps so far. Returns them for the stage's {@link FusedReader}.
      */
-    FusedReader.Producer fuseProducer(StageBuilder producer, Node shuffle) {
+    FusedReader.Producer fuseProducer(StageBuilder producer, Node shuffle, int inputIndex) {
+        fusionSignature += inputIndex + "(" + producer.fusionSignature + ")";
         inputs.addAll(producer.inputs);
         keyLayouts = Stream.concat(keyLayouts.stream(), producer.keyLayouts.stream()).toList();
         List<String> laterNames = List.copyOf(stage.getOperatorNamesList());
@@ -212,6 +216,7 @@ final class StageBuilder {
                                     && firstCommand.batchBytes() == Command.DEFAULT_BATCH_BYTES);
         }
         StageContent content = new StageContent();
+        content.addSignature(fusionSignature);
         fusedNodes.forEach(content::addNode);
         content.addNode(readerNode);
         operatorNodes.forEach(content::addNode);

@@ -14,6 +14,9 @@ final class StageContent {
     final List<OperatorFunctions> operators = new ArrayList<>();
     final List<String> commandArguments = new ArrayList<>();
 
+    /** The names by which {@code --rerun} selects the stage's functions. */
+    final List<String> operatorNames = new ArrayList<>();
+
     void addNode(Node node) {
         addFunctions(node, node.functions);
         if (node.command != null) {
@@ -38,10 +41,15 @@ final class StageContent {
     void clearNodes() {
         signatures.clear();
         operators.clear();
+        operatorNames.clear();
     }
 
     private void addFunctions(Node node, List<Object> functions) {
-        signatures.add(node.signature);
+        signatures.add(node.signature + node.tableSignature);
+        operatorNames.add(node.name);
+        if (node.outputName != null) {
+            operatorNames.add(Planner.formatSinkName(node.outputName));
+        }
         operators.add(new OperatorFunctions(node.name, node.recordType, functions));
     }
 }

@@ -2,12 +2,11 @@ package io.spotline.execution.plan;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.OperatorFunctions;
+import io.spotline.execution.capture.OperatorIdentifier;
 import io.spotline.execution.capture.OperatorIdentity;
 import io.spotline.protocol.message.StageIdentity;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,13 +21,12 @@ final class StageIdentifier {
     /** Call right after {@code Job.define}, on an instance that was created before it. */
     List<StageIdentity> identifyStages(Class<?> jobClass, List<PlannedStage> stages) {
         String settings = describeJvmSettings();
-        Iterator<OperatorIdentity> identities =
-                CapturedValues.identifyOperators(
-                                jobClass,
-                                stages.stream()
-                                        .flatMap(stage -> stage.content().operators.stream())
-                                        .toList())
-                        .iterator();
+        OperatorIdentifier identifier =
+                new OperatorIdentifier(
+                        jobClass,
+                        stages.stream()
+                                .flatMap(stage -> stage.content().operators.stream())
+                                .toList());
         List<StageIdentity> result = new ArrayList<>();
         for (PlannedStage stage : stages) {
             StageContent content = stage.content();
@@ -37,9 +35,15 @@ final class StageIdentifier {
             HashStream64 planHash = Hashing.xxh3_64().hashStream();
             HashStream64 codeHash = Hashing.xxh3_64().hashStream();
             HashStream64 valueHash = Hashing.xxh3_64().hashStream().putString(settings);
+            HashStream64 jarHash = Hashing.xxh3_64().hashStream();
+            content.operatorNames.stream()
+                    .filter(name -> !stage.stage().getOperatorNamesList().contains(name))
+                    .distinct()
+                    .forEach(identity::addDelegatingOperatorNames);
             content.signatures.forEach(planHash::putString);
             for (OperatorFunctions operator : content.operators) {
-                OperatorIdentity operatorIdentity = identities.next();
+                OperatorIdentity operatorIdentity = identifier.identifyOperator(operator);
+                jarHash.putLong(operatorIdentity.jarDigest());
                 codeHash.putLong(operatorIdentity.codeDigest());
                 valueHash.putLong(operatorIdentity.valueDigest());
                 if (operatorIdentity.isUnknown()) {
@@ -51,6 +55,7 @@ final class StageIdentifier {
             }
             result.add(
                     identity.setPlanDigest(planHash.getAsLong())
+                            .setJarDigest(jarHash.getAsLong())
                             .setCodeDigest(codeHash.getAsLong())
                             .setValueDigest(valueHash.getAsLong())
                             .build());

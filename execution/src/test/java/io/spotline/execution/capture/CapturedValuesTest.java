@@ -61,6 +61,7 @@ class CapturedValuesTest {
                 "path",
                 "pattern",
                 "random",
+                "splittableRandom",
                 "bits",
                 "buffer",
                 "atomic",

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -117,6 +118,7 @@ public final class CapturingJobs {
                 case "path" -> Path.of("run-" + salt);
                 case "pattern" -> Pattern.compile("a{" + salt + "}").asPredicate();
                 case "random" -> new Random(salt);
+                case "splittableRandom" -> new SplittableRandom(salt);
                 case "bits" -> BitSet.valueOf(new long[] {salt});
                 case "buffer" -> ByteBuffer.allocate(8).putLong(0, salt);
                 case "atomic" -> new AtomicReference<>(Optional.of(new AtomicLong(salt)));

@@ -67,12 +67,9 @@ class CodeDigesterTest {
             Class<?> jobClass = loader.loadClass("Edited");
             List<Object> functions =
                     List.copyOf((List<?>) jobClass.getField("FUNCTIONS").get(null));
-            return CapturedValues.identifyOperators(
-                            jobClass,
-                            List.of(
-                                    new OperatorFunctions(
-                                            "operator", loader.loadClass("Edited$Row"), functions)))
-                    .getFirst();
+            OperatorFunctions operator =
+                    new OperatorFunctions("operator", loader.loadClass("Edited$Row"), functions);
+            return new OperatorIdentifier(jobClass, List.of(operator)).identifyOperator(operator);
         }
     }
 

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgramDigesterTest {
     @TempDir Path directory;
@@ -23,6 +25,25 @@ class ProgramDigesterTest {
         Files.writeString(log, "second");
         assertThat(ProgramDigester.digestPrograms(arguments)).isEqualTo(digest);
         Files.writeString(script, "print(20)");
+        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '"',
+            value = {
+                "sort 2>/dev/null|%s # tool",
+                "sort | '%s' # lab tool",
+                "java -cp %s:/other.jar Tool # tool.jar",
+                "awk -f%s # script"
+            })
+    void coversPathInAnySyntax(String command, String fileName) throws IOException {
+        Path file = Files.writeString(directory.resolve(fileName), "1");
+        List<String> arguments = List.of("bash", "-c", command.formatted(file));
+        long digest = ProgramDigester.digestPrograms(arguments);
+
+        Files.writeString(file, "20");
         assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
     }
 

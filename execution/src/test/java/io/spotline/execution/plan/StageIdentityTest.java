@@ -25,9 +25,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,7 +90,7 @@ class StageIdentityTest {
     public static final class OpaqueJob implements Job {
         @Override
         public void define(Pipeline pipeline) {
-            SplittableRandom random = new SplittableRandom(1);
+            RandomGenerator random = RandomGeneratorFactory.of("L64X128MixRandom").create(1);
             pipeline.range(1).writeText("plain", value -> "" + value);
             pipeline.range(1).writeText("pipeline", _ -> pipeline.getArgument("changed"));
             pipeline.range(1).writeText("random", _ -> "" + random.nextLong());
@@ -172,7 +173,10 @@ class StageIdentityTest {
     @Test
     void valuesWithoutADigestMakeAStageOpaque() throws Exception {
         assertThat(identifyStages(OpaqueJob.class, ""))
-                .extracting(identity -> identity.getOpaqueOperatorName().isEmpty())
+                .extracting(
+                        identity ->
+                                identity.getOpaqueOperatorName().isEmpty()
+                                        && identity.getUnknownOperatorName().isEmpty())
                 .containsExactly(true, false, false);
     }
 
@@ -182,6 +186,6 @@ class StageIdentityTest {
         StageIdentity german = identifyStages(SettingsJob.class, "de").get(stageIndex);
         StageIdentity swedish = identifyStages(SettingsJob.class, "sv").get(stageIndex);
 
-        assertThat(!german.equals(swedish) || !german.getOpaqueOperatorName().isEmpty()).isTrue();
+        assertThat(!german.equals(swedish) || !german.getUnknownOperatorName().isEmpty()).isTrue();
     }
 }

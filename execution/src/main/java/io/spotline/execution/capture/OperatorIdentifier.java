@@ -1,0 +1,147 @@
+package io.spotline.execution.capture;
+
+import static io.spotline.execution.capture.ValueDigester.UNKNOWN_DIGEST;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.api.Pipeline;
+import io.spotline.execution.capture.CodeDigester.Code;
+import io.spotline.execution.capture.CodeDigester.Reach;
+import io.spotline.execution.capture.CodeDigester.Scope;
+import io.spotline.execution.capture.ValueDigester.Digest;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Digests everything that an operator can reach, for the comparison of two jobs. Where the analysis
+ * cannot follow the code, as into a library or a reflective call, the digest covers all that the
+ * code could reach from there.
+ */
+public final class OperatorIdentifier {
+    private record ScopedType(Scope scope, Class<?> type) {}
+
+    private final JobClasses classes;
+    private final ValueDigester digester;
+    private final StaticFields staticFields;
+    private final Code definition;
+    private final Map<ScopedType, Code> codesByType = new HashMap<>();
+    private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
+    private @Nullable Code pluginCode;
+
+    /** {@code operators} are all those of the job, whose {@code define} has returned. */
+    public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators) {
+        classes = new JobClasses(jobClass);
+        digester =
+                new ValueDigester(
+                        new ExactShapes(classes, type -> getCode(Scope.TASK, type).digest()));
+        definition = CodeDigester.digestDefinition(classes);
+        Set<Class<?>> functionTypes = new HashSet<>();
+        for (OperatorFunctions operator : operators) {
+            functionTypes.addAll(CapturedValues.findOwnTypes(digester, operator));
+        }
+        staticFields = new StaticFields(classes, functionTypes);
+    }
+
+    public OperatorIdentity identifyOperator(OperatorFunctions operator) {
+        Closure closure = new Closure(Scope.TASK, operator);
+        long jarDigest = 0;
+        boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
+        if (usesLibrary) {
+            closure = new Closure(Scope.TASK_WITH_LIBRARIES, operator);
+            closure.addCode(getPluginCode());
+            if (definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
+                // The definition can have left any state in a library's static fields.
+                jarDigest =
+                        definition.digest()
+                                + classes.getJarContent().digestEntries(definition.reach());
+            }
+        }
+        if (closure.reach != Reach.OWN_CODE) {
+            jarDigest += classes.getJarContent().digestEntries(closure.reach);
+            closure.isUnknown |= !classes.getJarContent().isComplete();
+        }
+        return new OperatorIdentity(
+                closure.codeDigest,
+                closure.valueDigest,
+                jarDigest,
+                closure.isUnknown,
+                usesLibrary || closure.types.contains(Pipeline.class));
+    }
+
+    private Code getCode(Scope scope, Class<?> type) {
+        return codesByType.computeIfAbsent(
+                new ScopedType(scope, type), _ -> CodeDigester.digestType(classes, scope, type));
+    }
+
+    private Code getPluginCode() {
+        if (pluginCode == null) {
+            pluginCode =
+                    CodeDigester.digestClasses(
+                            classes, Scope.TASK_WITH_LIBRARIES, classes.listPluginClasses());
+        }
+        return pluginCode;
+    }
+
+    private Digest digestStaticField(Field field) {
+        // The initializer of a transient field must not run on the client.
+        return Modifier.isTransient(field.getModifiers())
+                        && field.getDeclaringClass() != classes.getJobClass()
+                ? Digest.UNKNOWN
+                : staticFields.digestField(field, digester);
+    }
+
+    /**
+     * Follows values to their classes' code, and code to the values of static fields. The digests
+     * are sums, so they do not depend on the order of the traversal.
+     */
+    private final class Closure {
+        final Set<Class<?>> types = new HashSet<>();
+        final Set<Field> fields = new HashSet<>();
+        final Scope scope;
+        Reach reach = Reach.OWN_CODE;
+        long codeDigest;
+        long valueDigest;
+        boolean isUnknown;
+
+        Closure(Scope scope, OperatorFunctions operator) {
+            this.scope = scope;
+            HashStream64 hash = Hashing.xxh3_64().hashStream();
+            addValue(digester.digestValue(operator.recordType()), hash);
+            operator.functions()
+                    .forEach(function -> addValue(digester.digestValue(function), hash));
+            valueDigest += hash.getAsLong();
+        }
+
+        void addValue(Digest digest, HashStream64 hash) {
+            hash.putLong(digest.value());
+            isUnknown |= digest.value() == UNKNOWN_DIGEST;
+            for (Class<?> type : digest.ownTypes()) {
+                if (types.add(type) && classes.isInJar(type)) {
+                    addCode(getCode(scope, type));
+                }
+            }
+        }
+
+        void addCode(Code code) {
+            codeDigest += code.digest();
+            reach = reach.includeReach(code.reach());
+            for (MemberName name : code.staticFields()) {
+                staticFields.resolveField(name).filter(fields::add).ifPresent(this::addField);
+            }
+        }
+
+        private void addField(Field field) {
+            HashStream64 hash = Hashing.xxh3_64().hashStream().putString(field.toString());
+            addValue(
+                    digestsByStaticField.computeIfAbsent(
+                            field, OperatorIdentifier.this::digestStaticField),
+                    hash);
+            valueDigest += hash.getAsLong();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.spotline.execution.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.api.Job;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.protocol.message.StageIdentity;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the stage identities of two jars that differ in the text that replaces EDIT. */
+class StageEditTest {
+    private static final String SOURCE =
+            """
+            package org.example;
+
+            import io.spotline.api.*;
+            import java.nio.ByteBuffer;
+            import java.text.*;
+            import java.util.*;
+            import java.util.concurrent.*;
+            import java.util.function.*;
+
+            public class Edited implements Job {
+                MEMBERS
+                public void define(Pipeline pipeline) {
+                    DEFINITION
+                }
+                static <T> T callUnchecked(Callable<T> action) {
+                    try { return action.call(); } catch (Exception e) { throw new RuntimeException(e); }
+                }
+            }
+            """;
+    private static final String LIBRARY_SOURCE =
+            """
+            package com.vendor.library;
+
+            public class Library {
+                public static long setting;
+                public static long getValue() { return setting + EDIT; }
+            }
+            """;
+
+    @TempDir Path directory;
+
+    @AfterEach
+    void clearProperty() {
+        System.clearProperty("edited.value");
+    }
+
+    private List<StageIdentity> identifyStages(String members, String definition, String edit)
+            throws Exception {
+        Path root = Files.createTempDirectory(directory, "build");
+        Path classes = Files.createDirectory(root.resolve("classes"));
+        String source = SOURCE.replace("MEMBERS", members).replace("DEFINITION", definition);
+        String entryValue = source.contains("EDIT") ? "0" : edit;
+        Files.writeString(classes.resolve("value.txt"), entryValue);
+        runTool(
+                "javac",
+                "-proc:none",
+                "-cp",
+                Path.of(Job.class.getProtectionDomain().getCodeSource().getLocation().toURI()),
+                "-d",
+                classes,
+                Files.writeString(root.resolve("Edited.java"), source.replace("EDIT", edit)),
+                Files.writeString(
+                        root.resolve("Library.java"), LIBRARY_SOURCE.replace("EDIT", entryValue)));
+        Path jar = root.resolve("job.jar");
+        runTool("jar", "-cf", jar, "-C", classes, ".");
+        try (LoadedJob job = JobLoader.loadJob(jar, "org.example.Edited", Map.of())) {
+            return job.getStageGraph().getStageIdentitiesList();
+        }
+    }
+
+    private static void runTool(String name, Object... arguments) {
+        String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
+                .isZero();
+    }
+
+    private void checkEditPreventsReuse(String members, String definition) throws Exception {
+        List<StageIdentity> edited = identifyStages(members, definition, "2");
+        if (edited.stream().allMatch(stage -> stage.getUnknownOperatorName().isEmpty())) {
+            assertThat(edited).isNotEqualTo(identifyStages(members, definition, "1"));
+        }
+    }
+
+    /** Without EDIT in a row, the resource and the library differ. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    '' | var base = new Properties(); base.put("key", "EDIT"); var value = new Properties(base); | value.getProperty("key")
+                    '' | var value = ByteBuffer.allocate(8).putLong(EDIT); | value.getLong(0)
+                    '' | var value = new HashMap<>(Map.of(EDIT, "a", 3 - EDIT, "b")).values(); | value
+                    '' | var value = new CopyOnWriteArraySet<>(List.of(EDIT, 3 - EDIT)); | value
+                    static class Bits extends BitSet {} | var value = new Bits(); value.set(EDIT); | value
+                    static class Holder { transient long number; } | var value = new Holder(); value.number = EDIT; | value.number
+                    static final DecimalFormat FORMAT = new DecimalFormat("0"); static { FORMAT.setMultiplier(EDIT); } | '' | FORMAT.format(1)
+                    static { System.setProperty("edited.value", "EDIT"); } | '' | System.getProperty("edited.value")
+                    static class Score implements LongSupplier { public long getAsLong() { return EDIT; } } | Class<Score> type = Score.class; | callUnchecked(() -> type.getDeclaredConstructor().newInstance()).getAsLong()
+                    static class Score { public static long getScore() { return EDIT; } } | '' | callUnchecked(() -> Class.forName("org.example.Edited$Score").getMethod("getScore").invoke(null))
+                    '' | '' | callUnchecked(() -> Edited.class.getResourceAsStream("/value.txt").read())
+                    '' | '' | com.vendor.library.Library.getValue()
+                    '' | com.vendor.library.Library.setting = EDIT; | com.vendor.library.Library.getValue()
+                    """)
+    void editOfWhatAFunctionReachesPreventsReuse(String members, String setup, String expression)
+            throws Exception {
+        checkEditPreventsReuse(
+                members,
+                setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + " + expression + ");");
+    }
+
+    @Test
+    void editOfTheRecordOfAnInputFormatPreventsReuse() throws Exception {
+        checkEditPreventsReuse(
+                "record Site(long depth) { Site { depth += EDIT; } }",
+                """
+                pipeline.read("/input", pipeline.createTsvFormat(Site.class, TsvOptions.DEFAULT), String.class,
+                                _ -> (site, output) -> output.emit("" + site.depth()))
+                        .writeText("out", line -> line);
+                """);
+    }
+
+    @Test
+    void fusionOfTheOtherInputPreventsReuse() throws Exception {
+        checkEditPreventsReuse(
+                """
+                static KeyedDataset<Long, Long> scaleValues(KeyedDataset<Long, Long> input) {
+                    return input.groupByKey(Long.class, (key, values, output) -> output.emit(key))
+                            .keyBy(Long.class, Long::valueOf).withUnchangedKeys();
+                }
+                """,
+                """
+                var left = pipeline.range(1).keyBy(Long.class, Long::valueOf);
+                var right = pipeline.range(1).keyBy(Long.class, Long::valueOf);
+                if (EDIT == 1) left = scaleValues(left); else right = scaleValues(right);
+                left.coGroup(right, Long.class, (key, first, second, output) -> output.emit(key))
+                        .writeText("out", value -> "" + value);
+                """);
+    }
+
+    @Test
+    void orderOfALookupTableChangesTheStageOfTheLookup() throws Exception {
+        String members = "record Rank(EDIT long score) {}";
+        String definition =
+                """
+                var table = pipeline.range(2).keyBy(Long.class, value -> 0L)
+                        .orderValuesBy(Rank.class, value -> null);
+                pipeline.range(1).flatMapWithLookup(table, Long.class,
+                                (key, lookup, output) -> output.emit(lookup.getFirst(key)))
+                        .writeText("out", value -> "" + value);
+                """;
+
+        assertThat(identifyStages(members, definition, "@Descending").getLast())
+                .isNotEqualTo(identifyStages(members, definition, "").getLast());
+    }
+
+    @Test
+    void editOfTheLastFunctionKeepsTheIdentityOfAStageThatCallsALibrary() throws Exception {
+        String definition =
+                """
+                pipeline.range(1).map(Long.class, _ -> com.vendor.library.Library.getValue())
+                        .keyByLong(value -> value).getValues()
+                        .writeText("out", value -> value + "EDIT");
+                """;
+        List<StageIdentity> original = identifyStages("", definition, "1");
+        List<StageIdentity> edited = identifyStages("", definition, "2");
+
+        assertThat(edited.getFirst()).isEqualTo(original.getFirst());
+        assertThat(edited.getFirst().getUnknownOperatorName()).isEmpty();
+        assertThat(edited.getLast()).isNotEqualTo(original.getLast());
+    }
+}
