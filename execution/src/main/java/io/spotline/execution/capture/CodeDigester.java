@@ -64,7 +64,7 @@ final class CodeDigester {
                             + "|reflect\\.(?!Array\\.)|invoke\\.MethodHandles\\$Lookup|StackWalker"
                             + "|StackTraceElement)"
                             + "|java\\.util\\.(ServiceLoader|ResourceBundle)|java\\.beans\\."
-                            + "|java\\.io\\.ObjectInput|java\\.security\\.CodeSource|.*\\.loadClass$");
+                            + "|java\\.io\\.Object(In|Out)put|java\\.security\\.CodeSource|.*\\.loadClass$");
 
     /**
      * The JDK's methods that act as a library: they have global state, or load service providers.

@@ -145,6 +145,9 @@ final class ExactShapes implements ShapeReader {
         if (jarTypes.isEmpty() && ValueShapes.isGraph(type)) {
             return new Shape(Kind.FIELDS, 0, List.of(), Set.of(Pipeline.class));
         }
+        if (ValueShapes.isInJdk(type) && Enum.class.isAssignableFrom(type)) {
+            return new Shape(Kind.FIELDS, typeDigest, List.of(), jarTypes);
+        }
         List<Field> fields = listAllFields(type);
         if (fields == null) {
             return new Shape(Kind.JDK_VALUE, typeDigest, List.of(), jarTypes);

@@ -112,6 +112,7 @@ class StageEditTest {
                     static class Score implements LongSupplier { public long getAsLong() { return EDIT; } } | Class<Score> type = Score.class; | callUnchecked(() -> type.getDeclaredConstructor().newInstance()).getAsLong()
                     static class Score { public static long getScore() { return EDIT; } } | '' | callUnchecked(() -> Class.forName("org.example.Edited$Score").getMethod("getScore").invoke(null))
                     '' | '' | callUnchecked(() -> Edited.class.getResourceAsStream("/value.txt").read())
+                    static class Row implements java.io.Serializable { long fieldEDIT; } | '' | callUnchecked(() -> { var bytes = new java.io.ByteArrayOutputStream(); new java.io.ObjectOutputStream(bytes).writeObject(new Row()); return bytes; })
                     '' | '' | com.vendor.library.Library.getValue()
                     '' | com.vendor.library.Library.setting = EDIT; | com.vendor.library.Library.getValue()
                     """)
@@ -120,6 +121,16 @@ class StageEditTest {
         checkEditPreventsReuse(
                 members,
                 setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + " + expression + ");");
+    }
+
+    @Test
+    void enumConstantOfTheJdkCountsByItsName() throws Exception {
+        String definition =
+                "var unit = TimeUnit.EDIT; pipeline.range(1).writeText(\"out\", _ -> \"\" + unit);";
+        StageIdentity identity = identifyStages("", definition, "DAYS").getFirst();
+
+        assertThat(identity.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages("", definition, "HOURS")).doesNotContain(identity);
     }
 
     @Test
