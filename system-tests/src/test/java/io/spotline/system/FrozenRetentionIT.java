@@ -1,9 +1,13 @@
 package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.cli.client.JobSubmission;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +30,21 @@ class FrozenRetentionIT {
                             FrozenReleaseIT.findJob(cluster, "stopped-runs").getJobId());
             assertThat(stopped.getStages(RUNS_STAGE_INDEX).getCheckpointState()).isEqualTo("saved");
             assertThat(stopped.getStages(RUNS_STAGE_INDEX).getRunCount()).isGreaterThan(1);
+
+            // The stage identities of that release do not prove equality.
+            ResumableJob job = new ResumableJob(directory);
+            JobSubmission submission =
+                    JobSubmission.planJob(
+                            job.buildJar(),
+                            ResumableJob.CLASS_NAME,
+                            Map.of("directory", job.directory.toString()),
+                            job.directory.resolve("output").toString(),
+                            JobOptions.newBuilder()
+                                    .setResumedJobId(jobId)
+                                    .addRerunStages("format")
+                                    .build());
+            assertThatThrownBy(() -> submission.submitJob(cluster.client))
+                    .hasMessageContaining("another release");
         }
     }
 }
