@@ -7,10 +7,14 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
+import io.spotline.storage.LocalFiles;
 import io.spotline.storage.S3Config;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +129,10 @@ record ClusterDescriptor(
                                         + " 'spotline cluster down --delete'")
                                 .formatted(directory, previousPort));
             }
+            checkUnused(
+                    previousPort,
+                    previous.coordinatorAddresses.size() * CoordinatorAddress.PORT_COUNT
+                            + (previous.localStore == null ? 0 : 1));
             return previousPort;
         }
         if (requestedPort == null) {
@@ -135,19 +143,45 @@ record ClusterDescriptor(
             throw new IllegalArgumentException(
                     "--port=%d must be from 1 to %d".formatted(requestedPort, maxFirstPort));
         }
+        checkUnused(requestedPort, portCount);
+        return requestedPort;
+    }
+
+    private static void checkUnused(int firstPort, int portCount) throws IOException {
         try {
-            FreePorts.checkUnused(requestedPort, portCount);
+            FreePorts.checkUnused(firstPort, portCount);
         } catch (BindException e) {
             throw new CommandException(
                     ExitCode.REFUSED,
                     "--port=%d needs the ports %d to %d, but %s"
                             .formatted(
-                                    requestedPort,
-                                    requestedPort,
-                                    requestedPort + portCount - 1,
+                                    firstPort,
+                                    firstPort,
+                                    firstPort + portCount - 1,
                                     e.getMessage()));
         }
-        return requestedPort;
+    }
+
+    /** Returns false for a copy of {@code directory} in which no cluster has been started. */
+    boolean wasWrittenIn(Path directory) {
+        return Path.of(credentialsDirectory).startsWith(directory);
+    }
+
+    /** Returns whether a process accepts connections on the port of a coordinator or the store. */
+    boolean hasListener() throws IOException {
+        List<Integer> ports = new ArrayList<>();
+        coordinatorAddresses.forEach(address -> ports.add(address.port()));
+        if (localStore != null) {
+            ports.add(localStore.port());
+        }
+        for (int port : ports) {
+            try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                return true;
+            } catch (ConnectException _) {
+                // Nothing listens on this port.
+            }
+        }
+        return false;
     }
 
     static ClusterDescriptor readDescriptor(Path directory) throws IOException {
@@ -173,6 +207,7 @@ record ClusterDescriptor(
     void writeDescriptor(Path directory) throws IOException {
         Path temporaryFile = Files.createTempFile(directory, FILE_NAME, null);
         Files.writeString(temporaryFile, GSON.toJson(this));
+        LocalFiles.syncPath(temporaryFile);
         Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -4,6 +4,7 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.coordinator.Coordinator;
+import io.spotline.coordinator.StoreEraser;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -12,6 +13,7 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
+import io.spotline.storage.StorageUris;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,11 +97,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts a cluster that outlives this process. If {@code directory} holds a stopped cluster,
-     * its jobs and store are kept.
+     * its jobs and store are kept. The caller holds the {@link ClusterLock}.
      */
     public static LocalCluster startPersistentCluster(Path directory, ClusterConfig config)
             throws IOException, InterruptedException {
         ClusterDescriptor previous = null;
+        List<String> previousOptions = SavedOptions.readOptions(directory);
         if (isClusterDirectory(directory)) {
             LocalCluster stoppedCluster = attachCluster(directory);
             if (!stoppedCluster.processes.listRunningNames().isEmpty()) {
@@ -110,13 +113,12 @@ public final class LocalCluster implements AutoCloseable {
             }
             stoppedCluster.stopProcesses();
             previous = stoppedCluster.descriptor;
-        } else if (!LocalFiles.listChildren(Files.createDirectories(directory)).isEmpty()) {
-            throw new CommandException(
-                    ExitCode.USAGE, directory + " is neither empty nor a cluster's directory");
         }
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         LocalCluster cluster = createCluster(directory.toRealPath(), config, previous, null);
         try {
+            // The options of a failed start are not kept.
+            SavedOptions.writeOptions(directory, previousOptions);
             cluster.startProcesses(config);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -253,18 +255,58 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Kills all processes and deletes all state, including the cluster's own store. Other files in
-     * the directory stay.
+     * Kills all processes and deletes all state, including the cluster's objects in its store and
+     * the unpublished parts of its jobs. Other files in the directory stay.
      */
     public void deleteCluster() throws IOException, InterruptedException {
         stopProcesses();
+        // A copy of the directory describes the same store and outputs as the original.
+        if (descriptor.wasWrittenIn(directory) && !isShadowed()) {
+            deleteStoredData();
+        }
         for (String name :
-                List.of("disks", "logs", "pids", "credentials", ClusterDescriptor.FILE_NAME)) {
+                List.of(
+                        "disks",
+                        "logs",
+                        "pids",
+                        "credentials",
+                        SavedOptions.FILE_NAME,
+                        ClusterDescriptor.FILE_NAME)) {
             LocalFiles.deleteTree(directory.resolve(name));
         }
-        if (LocalFiles.isAbsentOrEmpty(directory)) {
-            Files.deleteIfExists(directory);
+    }
+
+    private void deleteStoredData() throws IOException {
+        boolean hasOwnStore = descriptor.localStore() != null;
+        // The stopped store keeps each object as a file with its key as the path.
+        String storeUri =
+                hasOwnStore
+                        ? StorageUris.formatFileUri(
+                                getDiskDirectory(STORE_NAME)
+                                        .resolve(descriptor.storeUri().substring("s3://".length())))
+                        : descriptor.storeUri();
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            StoreEraser eraser = new StoreEraser(store, storeUri);
+            if (eraser.isOwnedBy(getCoordinatorAddresses())) {
+                eraser.deleteUnpublishedParts(/* includesS3Outputs= */ !hasOwnStore);
+                eraser.deleteDirectories();
+            }
+        } catch (IOException e) {
+            throw new IOException(
+                    "the cluster is stopped, but its data in %s is not deleted; repeat the command, or remove %s to leave that data: %s"
+                            .formatted(storeUri, directory, e.getMessage()),
+                    e);
         }
+    }
+
+    /**
+     * Returns whether this cluster is stopped while another process listens on one of its ports.
+     */
+    public boolean isShadowed() throws IOException {
+        return processes.listRunningNames().isEmpty()
+                && descriptor.hasListener()
+                // A concurrent start records each process before that can listen.
+                && processes.listRunningNames().isEmpty();
     }
 
     public ApiClient createClient(Duration retryTimeout) throws IOException {

@@ -82,8 +82,28 @@ public final class ProcessTable {
             return Optional.empty();
         }
         String identity = Files.readString(pidFile);
+        // A power loss can leave the file empty.
+        if (!identity.matches("\\d+ \\d+")) {
+            return Optional.empty();
+        }
         long pid = Long.parseLong(identity.substring(0, identity.indexOf(' ')));
-        return readIdentity(pid).filter(identity::equals).flatMap(_ -> ProcessHandle.of(pid));
+        return readIdentity(pid)
+                .filter(identity::equals)
+                .filter(_ -> !runsInOtherDirectory(pid))
+                .flatMap(_ -> ProcessHandle.of(pid));
+    }
+
+    /** A copy of a running cluster's directory has the pid files of the original. */
+    private boolean runsInOtherDirectory(long pid) {
+        try {
+            Path workingDirectory = Path.of("/proc/" + pid + "/cwd").toRealPath();
+            // A starting JVM briefly changes to the directory of its performance data.
+            return LocalCluster.isClusterDirectory(workingDirectory)
+                    && !Files.isSameFile(workingDirectory, directory);
+        } catch (IOException _) {
+            // An exiting process loses its working directory before it has released its ports.
+            return false;
+        }
     }
 
     /** Returns the sorted names of the processes that were started, running or not. */

@@ -1,9 +1,12 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.ExitCode;
+import io.spotline.cli.cluster.ClusterLock;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.option.ClusterDirectoryOption;
+import io.spotline.storage.LocalFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,7 +22,7 @@ final class ClusterDownCommand implements Callable<Integer> {
     @Option(
             names = "--delete",
             description =
-                    "Also deletes the state directory, with the jobs and all of s3://spotline.")
+                    "Also deletes the state directory, the jobs with their unpublished parts, and all of s3://spotline or the cluster's objects in --store.")
     private boolean deletesState;
 
     @Override
@@ -27,12 +30,21 @@ final class ClusterDownCommand implements Callable<Integer> {
         Path directory = clusterOption.getDirectory();
         if (!LocalCluster.isClusterDirectory(directory)) {
             System.out.println("no cluster in " + directory);
-        } else if (deletesState) {
-            LocalCluster.attachCluster(directory).deleteCluster();
-            System.out.println("stopped and deleted the cluster in " + directory);
-        } else {
-            LocalCluster.attachCluster(directory).stopProcesses();
-            System.out.println("stopped the cluster; its jobs and store remain in " + directory);
+            return ExitCode.SUCCESS.getNumber();
+        }
+        try (var _ = ClusterLock.acquireLock(directory)) {
+            LocalCluster cluster = LocalCluster.attachCluster(directory);
+            if (deletesState) {
+                cluster.deleteCluster();
+                System.out.println("stopped and deleted the cluster in " + directory);
+            } else {
+                cluster.stopProcesses();
+                System.out.println(
+                        "stopped the cluster; its jobs and store remain in " + directory);
+            }
+        }
+        if (LocalFiles.isAbsentOrEmpty(directory)) {
+            Files.deleteIfExists(directory.toRealPath());
         }
         return ExitCode.SUCCESS.getNumber();
     }

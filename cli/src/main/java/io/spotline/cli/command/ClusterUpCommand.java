@@ -2,7 +2,9 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.ClusterConfig;
+import io.spotline.cli.cluster.ClusterLock;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.cluster.SavedOptions;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.Table;
 import io.spotline.cli.option.ClusterDirectoryOption;
@@ -17,18 +19,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
         description =
-                "Starts a store, coordinators and workers on this machine, in the background.")
+                "Starts a store, coordinators and workers on this machine, in the background. Options that are not given keep their values from the previous start.")
 final class ClusterUpCommand implements Callable<Integer> {
     private static final Duration LOCAL_WORKER_STARTUP_TIME = Duration.ofSeconds(10);
+
+    @Spec private @Nullable CommandSpec spec;
 
     @Mixin private ClusterDirectoryOption clusterOption = new ClusterDirectoryOption();
 
@@ -87,6 +96,40 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Path directory = clusterOption.getDirectory();
+        try (var _ = ClusterLock.acquireLock(directory)) {
+            List<String> options = mergeOptions(SavedOptions.readOptions(directory));
+            CommandLine.populateCommand(new ClusterUpCommand(), options.toArray(String[]::new))
+                    .startCluster(directory, options);
+        }
+        return ExitCode.SUCCESS.getNumber();
+    }
+
+    /** A given option replaces all saved values of its name; an empty value only removes them. */
+    private List<String> mergeOptions(List<String> savedOptions) {
+        List<String> options = new ArrayList<>(savedOptions);
+        for (OptionSpec option :
+                Objects.requireNonNull(spec).commandLine().getParseResult().matchedOptionsSet()) {
+            String prefix = option.longestName() + "=";
+            options.removeIf(saved -> saved.startsWith(prefix));
+            List<String> values =
+                    switch (option.longestName()) {
+                        case "--cluster" -> List.of();
+                        case "--autoscale" -> List.of(Boolean.toString(autoscales));
+                        case "--store" ->
+                                List.of(StorageUris.resolveUri(option.getValue(), Path.of("")));
+                        default -> option.originalStringValues();
+                    };
+            values.stream()
+                    .filter(value -> !value.isEmpty())
+                    .map(prefix::concat)
+                    .forEach(options::add);
+        }
+        return options;
+    }
+
+    private void startCluster(Path directory, List<String> options)
+            throws IOException, InterruptedException {
         int count =
                 workerCount != null
                         ? workerCount
@@ -125,10 +168,10 @@ final class ClusterUpCommand implements Callable<Integer> {
             config.setFirstPort(port);
         }
         if (store != null) {
-            config.setStoreUri(StorageUris.resolveUri(store, Path.of("")));
+            config.setStoreUri(store);
         }
-        LocalCluster cluster =
-                LocalCluster.startPersistentCluster(clusterOption.getDirectory(), config);
+        LocalCluster cluster = LocalCluster.startPersistentCluster(directory, config);
+        SavedOptions.writeOptions(directory, options);
         if (autoscales) {
             cluster.startAutoscaler(maxOnDemandCount);
         }
@@ -154,8 +197,8 @@ final class ClusterUpCommand implements Callable<Integer> {
                                 "web page",
                                 cluster.getCoordinatorAddresses().getFirst().getApiUrl())
                         .addRow("token", cluster.loadCredentials().getApiTokenFile())
+                        .addRow("options", String.join(" ", options))
                         .addRow("logs", cluster.getProcesses().getLogDirectory())
                         .formatTable());
-        return ExitCode.SUCCESS.getNumber();
     }
 }

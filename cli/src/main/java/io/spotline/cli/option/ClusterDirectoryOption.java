@@ -1,8 +1,11 @@
 package io.spotline.cli.option;
 
+import io.spotline.cli.CommandException;
+import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.S3Config;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +36,17 @@ public final class ClusterDirectoryOption {
 
     /** Returns a client of the local cluster's S3 endpoint if it has one, else a standard one. */
     ObjectStore createStore() throws IOException {
-        return isExplicit() || LocalCluster.isClusterDirectory(getDirectory())
-                ? ObjectStores.createStore(LocalCluster.attachCluster(getDirectory()).getS3Config())
-                : ObjectStores.createDefault();
+        if (!isExplicit() && !LocalCluster.isClusterDirectory(getDirectory())) {
+            return ObjectStores.createDefault();
+        }
+        LocalCluster cluster = LocalCluster.attachCluster(getDirectory());
+        S3Config config = cluster.getS3Config();
+        if (!config.equals(S3Config.createDefault()) && cluster.isShadowed()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "the cluster in %s is stopped, and another process uses its ports"
+                            .formatted(cluster.getDirectory()));
+        }
+        return ObjectStores.createStore(config);
     }
 }

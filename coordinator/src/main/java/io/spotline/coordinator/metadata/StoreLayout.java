@@ -2,6 +2,7 @@ package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.storage.StorageUris;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -54,8 +55,15 @@ public record StoreLayout(String storeUri) {
 
     /** Returns whether {@code uri} contains or is inside one of the cluster's directories. */
     public boolean overlapsUri(String uri) {
-        return Stream.of("decisions", "groups", "jars", "checkpoints", "task-logs")
-                .anyMatch(name -> MetadataState.areOverlapping(getUri(name), uri));
+        return listDirectoryUris().stream()
+                .anyMatch(directoryUri -> MetadataState.areOverlapping(directoryUri, uri));
+    }
+
+    /** Returns the cluster's directories, those that identify its group last. */
+    public List<String> listDirectoryUris() {
+        return Stream.of("checkpoints", "task-logs", "jars", "decisions", "groups")
+                .map(this::getUri)
+                .toList();
     }
 
     private String getUri(String relativePath) {

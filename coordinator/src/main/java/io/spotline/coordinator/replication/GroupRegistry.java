@@ -148,6 +148,11 @@ public final class GroupRegistry {
         return groupEpoch;
     }
 
+    /** Returns nothing in a new store, and after a recovery until the next group is created. */
+    public Optional<GroupDescriptor> findCurrentGroup() throws IOException {
+        return findGroup(readGroupEpoch());
+    }
+
     /** Returns the current group, which is created with {@code addresses} if there is none. */
     GroupDescriptor openGroup(List<String> addresses) throws IOException {
         GroupDescriptor proposal =

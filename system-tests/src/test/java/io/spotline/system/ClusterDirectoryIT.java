@@ -1,0 +1,162 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.FreePorts;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageUris;
+import io.spotline.system.Launcher.RunningCommand;
+import io.spotline.system.jobs.GatedJob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The state directory of a local cluster: saved options, copies, locking and deletion. */
+class ClusterDirectoryIT {
+    @TempDir private Path directory;
+    private Launcher launcher;
+    private Object[] upArguments;
+
+    @BeforeEach
+    void createLauncher() throws Exception {
+        launcher = new Launcher(directory);
+        upArguments =
+                new Object[] {
+                    "cluster",
+                    "up",
+                    "--workers=0",
+                    "--coordinator-count=1",
+                    "--port=" + FreePorts.findPorts(4)
+                };
+    }
+
+    @AfterEach
+    void deleteClusters() throws Exception {
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+        launcher.checkCommand("cluster", "down", "--delete");
+        assertThat(directory.resolve("cluster")).doesNotExist();
+    }
+
+    private Launcher.Result startCluster(String... options) throws Exception {
+        return launcher.runCommand(
+                Stream.concat(Stream.of(upArguments), Stream.of(options)).toArray());
+    }
+
+    private void copyClusterDirectory() throws Exception {
+        // A file of a running cluster can vanish during the copy, so the exit code is ignored.
+        new ProcessBuilder("cp", "-a", "cluster", "copy")
+                .directory(directory.toFile())
+                .start()
+                .waitFor();
+        assertThat(directory.resolve("copy/cluster.json")).exists();
+    }
+
+    @Test
+    void keepsOptionsOfTheLastSuccessfulStart() throws Exception {
+        Path input = Files.createDirectory(directory.resolve("input"));
+        Files.writeString(input.resolve("reads.txt"), "a\n");
+        startCluster("--store-option=--serve=reads=" + input, "--min-workers=2").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        assertThat(startCluster("--store-option=--unknown").exitCode()).isNotZero();
+
+        assertThat(launcher.checkCommand("cluster", "up", "--min-workers=3").output())
+                .contains("--serve=reads=" + input, "--min-workers=3", "--workers=0")
+                .doesNotContain("--min-workers=2");
+        assertThat(directory.resolve("cluster/cluster.json")).content().contains(input.toString());
+
+        launcher.checkCommand("cluster", "down");
+        launcher.checkCommand("cluster", "up", "--store-option=");
+        assertThat(directory.resolve("cluster/cluster.json"))
+                .content()
+                .doesNotContain(input.toString());
+    }
+
+    @Test
+    void refusesToActOnTheOriginalThroughACopy() throws Exception {
+        startCluster().expectExitCode(0);
+        copyClusterDirectory();
+        Files.writeString(directory.resolve("words.txt"), "a\n");
+
+        assertThat(
+                        launcher.runCommand("cluster", "up", "--cluster=copy")
+                                .expectExitCode(3)
+                                .errors())
+                .contains("cannot be bound");
+        launcher.runCommand("put", "words.txt", "s3://spotline/input", "--cluster=copy")
+                .expectExitCode(5);
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+
+        assertThat(
+                        LocalCluster.attachCluster(directory.resolve("cluster"))
+                                .getProcesses()
+                                .listRunningNames())
+                .containsExactly("coordinator-0", "store");
+    }
+
+    @Test
+    void startsOnceForConcurrentCommandsAndIgnoresEmptyPidFile() throws Exception {
+        RunningCommand first = launcher.startCommand(upArguments);
+        RunningCommand second = launcher.startCommand(upArguments);
+
+        assertThat(List.of(first.awaitResult().exitCode(), second.awaitResult().exitCode()))
+                .containsExactlyInAnyOrder(0, 3);
+        Files.createFile(directory.resolve("cluster/pids/worker-0"));
+        launcher.checkCommand("jobs");
+    }
+
+    @Test
+    void deletesItsObjectsInAnExternalStoreButNotThroughACopyOrAnotherCluster() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        Path foreignFile = Files.createFile(store.resolve("notes.txt"));
+        startCluster("--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        copyClusterDirectory();
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+        launcher.runCommand(
+                        "cluster",
+                        "up",
+                        "--cluster=copy",
+                        "--workers=0",
+                        "--coordinator-count=1",
+                        "--store=store")
+                .expectExitCode(8);
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+        assertThat(store.resolve("groups/0/descriptor")).exists();
+
+        launcher.checkCommand("cluster", "down", "--delete");
+        try (Stream<Path> paths = Files.walk(store)) {
+            assertThat(paths.filter(Files::isRegularFile)).containsExactly(foreignFile);
+        }
+    }
+
+    @Test
+    void deletesStagedPartsOfAnUnfinishedJob() throws Exception {
+        startCluster().expectExitCode(0);
+        Path output = Files.createDirectory(directory.resolve("results")).resolve("totals");
+        String jobId =
+                launcher.checkCommand(
+                                "submit",
+                                TestFiles.createJobsJar(directory),
+                                GatedJob.class.getName(),
+                                "--arg=control=" + directory,
+                                "--output=" + output)
+                        .output()
+                        .strip();
+        String attemptsUri =
+                OutputLayout.getAttemptsUri(
+                        StorageUris.formatFileUri(output), HexFormat.fromHexDigitsToLong(jobId));
+        Files.createFile(Files.createDirectories(StorageUris.getPath(attemptsUri)).resolve("part"));
+
+        launcher.checkCommand("cluster", "down", "--delete");
+
+        assertThat(directory.resolve("results")).isEmptyDirectory();
+    }
+}
