@@ -7,5 +7,5 @@
   running task's work, and each replacement reset that work.
 - Fix: Pool threads are attributed by their stack, and replace the JVM; an interrupt could reach another job's work. Idle leaks cost at most
   one core, and the work that earlier replacements discarded counts too.
-- Cost: Stack frames of job code start with `job//`, the name of the class loader.
+- Cost: Frames that job code prints itself start with `job//`, the name of the class loader.
 - Test: `JobLeakIT.replacesJvmWhoseCommonPoolAnEndedJobBlocks`, `letsARunningTaskFinishBesideIdleLeakedThreads`

@@ -15,6 +15,11 @@ public final class JobFrames {
         return String.valueOf(LOADER_NAME.toCharArray());
     }
 
+    /** Returns {@code text} without the loader's name in its formatted frames. */
+    public static String removeLoaderName(String text) {
+        return text.replace("at " + LOADER_NAME + "//", "at ");
+    }
+
     public static boolean isJobFrame(StackTraceElement frame) {
         return LOADER_NAME.equals(frame.getClassLoaderName());
     }

@@ -18,7 +18,9 @@ public final class TaskFailedException extends Exception {
                 failure.toBuilder()
                         .setMessage(Secrets.redactText(failure.getMessage()))
                         .setInput(Secrets.redactText(failure.getInput()))
-                        .setStackTrace(Secrets.redactText(failure.getStackTrace()))
+                        .setStackTrace(
+                                Secrets.redactText(
+                                        JobFrames.removeLoaderName(failure.getStackTrace())))
                         .build();
     }
 

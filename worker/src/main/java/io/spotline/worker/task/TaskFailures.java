@@ -37,7 +37,7 @@ final class TaskFailures {
     }
 
     private static String truncateText(String originalText) {
-        String text = Secrets.redactText(originalText);
+        String text = Secrets.redactText(JobFrames.removeLoaderName(originalText));
         return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
     }
 
