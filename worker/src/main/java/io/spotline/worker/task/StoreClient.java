@@ -5,6 +5,7 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageException;
+import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.EventSink;
@@ -115,6 +116,17 @@ public final class StoreClient implements AutoCloseable {
         loop.scheduleAction(timeout, reportSilence);
     }
 
+    private void reviewFailure(StoreUnavailableException failure) {
+        String uri = getProbeUri(failure);
+        String message = String.valueOf(failure.getMessage());
+        // One endpoint serves all S3 URIs, and may answer a probe while it throttles writes.
+        if (StorageUris.isS3Uri(uri) && StorageUris.isS3Uri(failure.getUri())) {
+            beginOutage(uri, message);
+        } else if (isReachable) {
+            detectOutage(uri, RETRY_DELAY, message);
+        }
+    }
+
     /** One job's input or output can fail while the cluster's store is available to all others. */
     private String getProbeUri(StoreUnavailableException failure) {
         return Objects.requireNonNullElse(clusterUri.get(), failure.getUri());
@@ -149,13 +161,7 @@ public final class StoreClient implements AutoCloseable {
             if (!isOutage(e)) {
                 throw new StoreAccessDeniedException(e.getUri(), e.getCause());
             }
-            loop.postAction(
-                    () -> {
-                        if (isReachable) {
-                            detectOutage(
-                                    getProbeUri(e), RETRY_DELAY, String.valueOf(e.getMessage()));
-                        }
-                    });
+            loop.postAction(() -> reviewFailure(e));
             throw e;
         } finally {
             thread.setContextClassLoader(callerLoader);
