@@ -25,14 +25,18 @@ public final class SideOutputs {
 
     /** Returns whether the results of the job's tasks have a side output. */
     public static boolean isUsedBy(StageGraph graph) {
-        return graph.getCounterNamesCount() > 0 || graph.hasRejectsOutput();
+        return graph.getCounterNamesCount() > 0
+                || graph.hasRejectsOutput()
+                || graph.getHasCommands();
     }
 
     /** Returns the sum of {@code parts}, which are in the order of their tasks and positions. */
     public static SideOutput sumParts(Iterable<SideOutput> parts) {
         Map<String, Long> counters = new TreeMap<>();
         List<RejectedRecord> records = new ArrayList<>();
+        Map<String, Long> fileDigests = new TreeMap<>();
         for (SideOutput part : parts) {
+            ProgramVersions.addDigests(fileDigests, part.getFileDigestsMap());
             part.getCountersMap().forEach((name, value) -> counters.merge(name, value, Long::sum));
             records.addAll(part.getRejectedRecordsList());
         }
@@ -42,6 +46,7 @@ public final class SideOutputs {
         records.sort(Comparator.comparing(RejectedRecord::getIsBehindCut));
         return SideOutput.newBuilder()
                 .putAllCounters(counters)
+                .putAllFileDigests(fileDigests)
                 .addAllRejectedRecords(records)
                 .build();
     }

@@ -334,6 +334,33 @@ class ResumeIT {
         checkStaleReuse(previous, jar, "tool", "has changed on the workers");
     }
 
+    @Test
+    void changedProgramInTheArgumentsOfRunCommandFailsTheJob() throws Exception {
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "Command.create(directory + \"/tool.sh\")",
+                        "Command.create(\"sh\")",
+                        "value -> value).getValues()",
+                        "value -> value % 3)",
+                        ".pipe(command, value -> value.toString())",
+                        """
+                        .pipeByKey(command, String.class, (key, numbers, call, output) -> {
+                            call.writeLines("-", numbers, Object::toString);
+                            call.runCommand(directory + "/tool.sh");
+                            call.readFile("-", format, output);
+                        })""",
+                        "long salt =",
+                        "var format = pipeline.createTextFormat(); long salt =");
+        JobReport previous = completeRetainedJob(jar);
+        JobReport resumed = fixture.completeJob(jar, createResumeOptions(previous), Map.of());
+        assertThat(findStage(resumed, "tool").getReused()).isTrue();
+        job.writeProgram("$((value == 32 ? 0 : value))");
+
+        checkStaleReuse(previous, jar, "tool", "has changed on the workers");
+    }
+
     private void checkStaleReuse(JobReport previous, Path jar, String operatorName, String evidence)
             throws Exception {
         JobReport stale =

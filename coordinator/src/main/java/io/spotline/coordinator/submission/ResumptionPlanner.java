@@ -5,6 +5,7 @@ import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.RetainedDataBuilder;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
@@ -373,7 +374,9 @@ public final class ResumptionPlanner {
         } else if (identity.getCommandArgumentsCount() > 0
                 && previous.getResult().hasCompletion()
                 && completion.getProgramDigestsCount() != 1) {
-            doubt = "its tasks did not all run the same version of its command";
+            doubt =
+                    "its commands named several versions of a file, or over %d files"
+                            .formatted(ProgramVersions.MAX_FILE_COUNT);
         }
         return Optional.ofNullable(doubt);
     }

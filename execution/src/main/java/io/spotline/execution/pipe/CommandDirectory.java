@@ -7,6 +7,7 @@ import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.ChecksummedFile;
+import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.storage.StorageUris;
 import java.io.Closeable;
 import java.io.IOException;
@@ -63,6 +64,10 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
+        SideOutputCollector sideOutput = context.task().getSideOutput();
+        if (sideOutput != null) {
+            sideOutput.addFileDigests(ProgramDigester.digestPrograms(arguments));
+        }
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         context.task().startSignalSentinel();
         process =

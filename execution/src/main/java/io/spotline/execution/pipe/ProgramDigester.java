@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,36 +41,51 @@ public final class ProgramDigester {
                     .map(Pattern::compile)
                     .toList();
 
+    private static final Pattern ABSOLUTE_PATH = Pattern.compile("/[^\\s|&;'\"]{1,1000}");
+
     private record FileVersion(Map<String, Object> attributes, long digest) {}
 
     private static final Map<Path, FileVersion> VERSIONS_BY_FILE = new ConcurrentHashMap<>();
 
     private ProgramDigester() {}
 
-    /** Returns 0 if there are no {@code arguments}. Reads each version of a file once. */
-    public static long digestPrograms(List<String> arguments) {
-        if (arguments.isEmpty()) {
-            return 0;
-        }
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        for (String argument : arguments) {
-            String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
-            Stream.concat(
-                            Stream.of(argument),
-                            WORD_PATTERNS.stream()
-                                    .flatMap(pattern -> pattern.matcher(text).results())
-                                    .map(MatchResult::group))
-                    // An option can precede a path without a separator, as in -f/path.
-                    .flatMap(
-                            word ->
-                                    Stream.of(
-                                            word,
-                                            word.replace("\\", "")
-                                                    .replaceFirst("^[-@][^/]*/", "/")))
-                    .distinct()
-                    .forEach(word -> hash.putLong(digestWord(word)));
-        }
-        return hash.getAsLong();
+    /** Returns the digest of each absolute path and program among {@code arguments}' words. */
+    static Map<String, Long> digestPrograms(List<String> arguments) {
+        Map<String, Long> digests =
+                digestFiles(
+                        arguments.stream()
+                                .flatMap(ProgramDigester::splitWords)
+                                .distinct()
+                                .toList());
+        // An absolute path without a file counts, because the file can appear later.
+        digests.entrySet()
+                .removeIf(
+                        entry ->
+                                entry.getValue() == 0
+                                        && !ABSOLUTE_PATH.matcher(entry.getKey()).matches());
+        return digests;
+    }
+
+    /** Returns 0 for a name without a file. Reads each version of a file once. */
+    public static Map<String, Long> digestFiles(List<String> fileNames) {
+        Map<String, Long> digests = new HashMap<>();
+        fileNames.forEach(name -> digests.put(name, digestWord(name)));
+        return digests;
+    }
+
+    private static Stream<String> splitWords(String argument) {
+        String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
+        return Stream.concat(
+                        Stream.of(argument),
+                        WORD_PATTERNS.stream()
+                                .flatMap(pattern -> pattern.matcher(text).results())
+                                .map(MatchResult::group))
+                // An option can precede a path without a separator, as in -f/path.
+                .flatMap(
+                        word ->
+                                Stream.of(
+                                        word,
+                                        word.replace("\\", "").replaceFirst("^[-@][^/]*/", "/")));
     }
 
     private static long digestWord(String word) {

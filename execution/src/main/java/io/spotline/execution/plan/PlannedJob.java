@@ -7,7 +7,6 @@ import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.division.InputExtractor;
-import io.spotline.execution.pipe.ProgramDigester;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
@@ -84,6 +83,13 @@ public final class PlannedJob implements LoadedJob {
                             .setPlanVersion(findPlanVersion(context))
                             .setFormatVersion(graph.formatVersion.number)
                             .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
+                            .setHasCommands(
+                                    stages.stream()
+                                            .anyMatch(
+                                                    stage ->
+                                                            !stage.content()
+                                                                    .commandArguments
+                                                                    .isEmpty()))
                             .mergeFrom(graph.getSideOutputDeclarations())
                             .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
@@ -162,7 +168,6 @@ public final class PlannedJob implements LoadedJob {
             throws TaskFailedException {
         PlannedStage stage = stages.get(task.getKey().getStageIndex());
         OperatorDigests digests = digestsOperators ? new OperatorDigests(stage.stage()) : null;
-        long programDigest = ProgramDigester.digestPrograms(stage.content().commandArguments);
         PartitionInfo result =
                 runInContext(
                                 task,
@@ -173,10 +178,7 @@ public final class PlannedJob implements LoadedJob {
                                                 digests == null
                                                         ? UnaryOperator.identity()
                                                         : digests::interceptOutput))
-                        .endTask()
-                        .toBuilder()
-                        .setProgramDigest(programDigest)
-                        .build();
+                        .endTask();
         return markUnverifiedOperator(digests == null ? result : digests.addDigests(result), stage);
     }
 

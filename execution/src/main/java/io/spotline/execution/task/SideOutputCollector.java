@@ -2,6 +2,7 @@ package io.spotline.execution.task;
 
 import io.spotline.api.Counter;
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.RejectedRecord;
@@ -9,7 +10,9 @@ import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageGraph;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
@@ -41,6 +44,7 @@ public final class SideOutputCollector {
 
     // Guarded by this.
     private final List<SideOutput> parts = new ArrayList<>();
+    private final Map<String, Long> fileDigests = new HashMap<>();
     private int badRecordCount;
 
     /** Call on the task's thread. */
@@ -130,6 +134,12 @@ public final class SideOutputCollector {
 
     synchronized void addPart(SideOutput part) {
         parts.add(part);
+        addFileDigests(part.getFileDigestsMap());
+    }
+
+    /** Unlike counts, these are in every later result, because a command can span ranges. */
+    public synchronized void addFileDigests(Map<String, Long> digests) {
+        ProgramVersions.addDigests(fileDigests, digests);
     }
 
     /** Returns what has been collected since the previous call. */
@@ -145,6 +155,6 @@ public final class SideOutputCollector {
         parts.add(counts.build());
         SideOutput sum = SideOutputs.sumParts(isRepetition ? List.of() : parts);
         parts.clear();
-        return sum;
+        return sum.toBuilder().clearFileDigests().putAllFileDigests(fileDigests).build();
     }
 }

@@ -128,7 +128,7 @@ public final class TaskContext {
         }
     }
 
-    /** Returns null for a job without counters and without a rejects output. */
+    /** Returns null for a job without counters, commands and a rejects output. */
     public @Nullable SideOutputCollector getSideOutput() {
         return sideOutput;
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,7 @@ class ProgramDigesterTest {
         Path log = Files.writeString(directory.resolve("score.log"), "first");
         List<String> arguments =
                 List.of("bash", "-c", "sort|python3 '%s' 2>> %s".formatted(script, log));
-        long digest = ProgramDigester.digestPrograms(arguments);
+        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
 
         Files.writeString(log, "second");
         assertThat(ProgramDigester.digestPrograms(arguments)).isEqualTo(digest);
@@ -41,7 +42,7 @@ class ProgramDigesterTest {
     void coversPathInAnySyntax(String command, String fileName) throws IOException {
         Path file = Files.writeString(directory.resolve(fileName), "1");
         List<String> arguments = List.of("bash", "-c", command.formatted(file));
-        long digest = ProgramDigester.digestPrograms(arguments);
+        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
 
         Files.writeString(file, "20");
         assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);

@@ -2,6 +2,7 @@ package io.spotline.scheduler.progress;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.CommitDecided;
@@ -254,10 +255,13 @@ public final class JobProgress {
                 StageCompleted.newBuilder()
                         .setStageIndex(stage.index)
                         .setSpilledBytes(stage.results.spilledBytes)
-                        .addAllProgramDigests(stage.results.programDigests)
                         .addAllHeavyBuckets(stage.results.listHeavyBuckets());
         if (SideOutputs.isUsedBy(stage.job.submission.getGraph())) {
             record.setSideOutput(stage.results.sideOutput.sumResults());
+        }
+        if (stage.job.submission.getGraph().getHasCommands()) {
+            record.addAllProgramDigests(
+                    ProgramVersions.combineDigests(record.getSideOutput().getFileDigestsMap()));
         }
         List<Partition> files = stage.results.listFiles();
         for (Partition partition : files) {

@@ -65,7 +65,15 @@ public final class JobReuse {
                 ReuseOrder.newBuilder().setSourceJobId(resumption.getSourceJobId());
         for (int index : stageIndexes) {
             order.addStageIndexes(index)
-                    .addSourceStageIndexes(getStage(index).getSourceStageIndex());
+                    .addSourceStageIndexes(getStage(index).getSourceStageIndex())
+                    .addCommandFilesBuilder()
+                    .addAllFileNames(
+                            getStage(index)
+                                    .getResult()
+                                    .getCompletion()
+                                    .getSideOutput()
+                                    .getFileDigestsMap()
+                                    .keySet());
         }
         return order.build();
     }

@@ -1,6 +1,7 @@
 package io.spotline.worker.task;
 
 import io.spotline.execution.pipe.ProgramDigester;
+import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
@@ -131,12 +132,7 @@ final class RetainedFiles {
         ReuseOrder order = start.getReuseOrder();
         services.getLoop()
                 .runBlocking(
-                        () ->
-                                order.getStageIndexesList().stream()
-                                        .map(start.getGraph()::getStageIdentities)
-                                        .map(StageIdentity::getCommandArgumentsList)
-                                        .map(ProgramDigester::digestPrograms)
-                                        .toList(),
+                        () -> digestPrograms(start),
                         programDigests -> {
                             if (!job.isEnded()) {
                                 job.reportEvent(
@@ -147,6 +143,23 @@ final class RetainedFiles {
                                                                         programDigests)));
                             }
                         });
+    }
+
+    private static List<Long> digestPrograms(JobStart start) {
+        ReuseOrder order = start.getReuseOrder();
+        List<Long> digests = new ArrayList<>();
+        for (int row = 0; row < order.getStageIndexesCount(); row++) {
+            StageIdentity identity =
+                    start.getGraph().getStageIdentities(order.getStageIndexes(row));
+            digests.add(
+                    identity.getCommandArgumentsCount() == 0
+                            ? 0
+                            : ProgramVersions.combineDigests(
+                                            ProgramDigester.digestFiles(
+                                                    order.getCommandFiles(row).getFileNamesList()))
+                                    .getFirst());
+        }
+        return digests;
     }
 
     private JobFiles.Builder linkFiles(WorkerJob job, ReuseOrder order) {
