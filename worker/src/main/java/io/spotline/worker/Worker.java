@@ -68,6 +68,7 @@ public final class Worker implements AutoCloseable {
     private final WorkerLoop loop;
     private final LeaderSession session;
     private final PartitionStore partitions;
+    private final ShardStore shards;
     private final MemoryPool memory;
     private final StoreClient store;
     private final SlotPool slots;
@@ -122,7 +123,7 @@ public final class Worker implements AutoCloseable {
         leaks = new LeakMonitor(loop, slots, supervisor);
         speedMeter = new SpeedMeter(loop, session, slots);
         JarCache jars = new JarCache(directory);
-        ShardStore shards = new ShardStore(loop, partitions);
+        shards = new ShardStore(loop, partitions);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
 
         PeerSettings peerSettings =
@@ -201,6 +202,7 @@ public final class Worker implements AutoCloseable {
         supervisor.getCrashRecord().beginRecord(workerId, partitions.getBudgetBytes());
         loop.postAction(session::connectCoordinators);
         networkMeter.startReports(loop, session, new ExternalCpuMeter(config.slotCount()));
+        shards.startReports(session);
         speedMeter.startSampling();
         LoopWatchdog.watchLoop(
                 loop, controlTransport.getEventLoops().next(), loopTimeout, this::handleFailure);

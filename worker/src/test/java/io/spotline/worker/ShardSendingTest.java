@@ -14,6 +14,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.ShardInventory;
+import io.spotline.protocol.message.ShardUsage;
 import io.spotline.protocol.message.ShardsStored;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
@@ -186,6 +187,10 @@ class ShardSendingTest extends GridCluster {
                         storeShards(holder, createRelays(COLUMN_COUNT, peers, 0, 1, 2), file)
                                 .getShardIndexesList())
                 .containsExactly(0, 1);
+        ShardUsage usage =
+                relay.session().awaitEvent(WorkerEvent.EventCase.SHARD_USAGE).getShardUsage();
+        assertThat(usage.getStagesList()).containsExactly(SOURCE_STAGE);
+        assertThat(usage.getByteCounts(0)).isPositive();
         relay.session().sendMessage(LeaderMessage.newBuilder().addDeletedShards(SOURCE_STAGE));
         waitUntil(() -> relay.listFiles(".shards").isEmpty(), () -> "the shards remain");
         assertThat(

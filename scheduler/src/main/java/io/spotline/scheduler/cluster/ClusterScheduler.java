@@ -162,6 +162,7 @@ public final class ClusterScheduler implements Scheduler {
         components.jvms.addWorker(worker, registration);
         components.retainedJobs.addWorker(worker, registration);
         components.workerEvents.adoptInventory(worker, registration);
+        worker.setShardUsage(registration.getShardUsage());
         components.shardAdoption.addInventories(worker, registration.getShardInventoriesList());
         components.inventories.addInventories(worker, registration.getStageInventoriesList());
         if (grace == null) {
@@ -201,6 +202,7 @@ public final class ClusterScheduler implements Scheduler {
             case AWAITING_PIECES_ATTEMPT_ID ->
                     components.workerEvents.applyWaitForPieces(
                             worker, event.getAwaitingPiecesAttemptId());
+            case SHARD_USAGE -> worker.setShardUsage(event.getShardUsage());
             case NETWORK_USAGE -> {
                 components.copyCosts.addUsage(event.getNetworkUsage());
                 components.health.recordTraffic(worker, event.getNetworkUsage());

@@ -127,7 +127,7 @@ final class SchedulerComponents {
         storeCopier = new StoreCopier(fleet, lineage, outbox);
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
-        shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, outbox);
+        shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, replicator, outbox);
         shardAdoption = new ShardAdoption(jobsById, shards, gridPlacement);
         layouts = new LayoutPolicy(fleet, copyCosts, accountant, shardRepairer, outbox);
 

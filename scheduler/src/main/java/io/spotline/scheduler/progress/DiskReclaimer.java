@@ -45,6 +45,9 @@ public final class DiskReclaimer {
     /** The disk of a failing worker is evicted down to this fraction of its budget. */
     private static final double FAILING_WORKER_FRACTION = 0.3;
 
+    /** Above this fraction of one disk, the shards that nothing can read are evicted. */
+    private static final double MAX_UNUSED_SHARD_FRACTION = 0.5;
+
     /** Above this fraction of one disk, its shards of older stages are evicted. */
     private static final double MAX_BACKING_SHARD_FRACTION = 0.7;
 
@@ -179,6 +182,9 @@ public final class DiskReclaimer {
             if (isFailing
                     || Math.abs(worker.getClaimedFraction() - worker.scannedDiskFraction)
                             > RESCAN_FRACTION) {
+                if (worker.getClaimedFraction() > MAX_UNUSED_SHARD_FRACTION) {
+                    shards.evictUnusedShards(worker);
+                }
                 if (isShrinking && worker.getClaimedFraction() > MAX_SHRINKING_FRACTION) {
                     evictUnprotectedData(worker);
                 }

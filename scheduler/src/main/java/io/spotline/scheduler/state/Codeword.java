@@ -18,6 +18,9 @@ public final class Codeword {
 
     private int failedDecodingCount;
 
+    /** Whether no relay is left that could accept a missing shard. */
+    public boolean isSendingExhausted;
+
     /** The shards of the latest order. */
     private BitSet orderedIndexes = new BitSet(0);
 

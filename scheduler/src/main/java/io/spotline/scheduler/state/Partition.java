@@ -94,7 +94,10 @@ public sealed class Partition permits Piece {
 
     /** Returns the number of workers without a notice that should hold this file. */
     public int getTargetCopyCount() {
-        return Math.max(minCopyCount, stage.copies.getHolderTarget());
+        // Shards that cannot be decoded protect nothing, so a second whole copy replaces them.
+        boolean lacksShards =
+                codeword != null && codeword.isSendingExhausted && !codeword.isDecodable();
+        return Math.max(minCopyCount, stage.copies.getHolderTarget(lacksShards));
     }
 
     public PartitionKey createKey() {

@@ -39,8 +39,8 @@ public final class StageCopies {
     }
 
     /** Returns the number of workers without a notice that should hold each whole file. */
-    int getHolderTarget() {
-        return grid == null ? targetCount : Math.min(1, targetCount);
+    int getHolderTarget(boolean lacksShards) {
+        return grid == null ? targetCount : Math.min(lacksShards ? 2 : 1, targetCount);
     }
 
     /** Returns the multiple of the stage's size that {@code copyCount} stores. */

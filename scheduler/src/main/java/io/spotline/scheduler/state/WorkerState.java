@@ -4,9 +4,13 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Release;
+import io.spotline.protocol.message.ShardUsage;
+import io.spotline.protocol.message.StageKey;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** One registration of a worker. A worker that registers again gets a new instance. */
@@ -99,6 +103,11 @@ public final class WorkerState {
     public final Set<GridRow.Cell> cells = new LinkedHashSet<>();
 
     private long shardBytes;
+
+    /** The worker's own count, which is late but includes the shards of no codeword. */
+    private final Map<StageKey, Long> reportedShardBytesByStage = new LinkedHashMap<>();
+
+    private long reportedShardBytes;
 
     /**
      * Preemptions and failed restores since the last success, and the time until which no work is
@@ -218,9 +227,28 @@ public final class WorkerState {
         shardBytes += byteCount;
     }
 
+    public void setShardUsage(ShardUsage usage) {
+        reportedShardBytesByStage.clear();
+        reportedShardBytes = 0;
+        for (int index = 0; index < usage.getStagesCount(); index++) {
+            reportedShardBytesByStage.put(usage.getStages(index), usage.getByteCounts(index));
+            reportedShardBytes += usage.getByteCounts(index);
+        }
+    }
+
+    /** Call when the worker is told to delete the shards of {@code stage}. */
+    public void removeShardUsage(StageKey stage) {
+        reportedShardBytes -=
+                Objects.requireNonNullElse(reportedShardBytesByStage.remove(stage), 0L);
+    }
+
+    public List<StageKey> listShardStages() {
+        return List.copyOf(reportedShardBytesByStage.keySet());
+    }
+
     /** Returns the size of the worker's files and shards. */
     public long getUsedBytes() {
-        return storedBytes + shardBytes;
+        return storedBytes + Math.max(shardBytes, reportedShardBytes);
     }
 
     public double getDiskFraction() {

@@ -90,6 +90,19 @@ public final class ShardCatalog {
 
     void deleteShards(WorkerState worker, StageKey stage) {
         outbox.getMessage(worker).addDeletedShards(stage);
+        worker.removeShardUsage(stage);
+    }
+
+    /** Deletes the shards on {@code worker} of each stage in which it has no cell. */
+    public void evictUnusedShards(WorkerState worker) {
+        Set<StageKey> stages = new LinkedHashSet<>(worker.listShardStages());
+        for (StageGrid grid : changedFilesByGrid.keySet()) {
+            if (stages.remove(LocationPublisher.createKey(grid.stage))
+                    && grid.countCells(worker) == 0) {
+                evictRelay(worker, grid);
+            }
+        }
+        stages.forEach(stage -> deleteShards(worker, stage));
     }
 
     public void removeJob(JobRun job) {
@@ -207,6 +220,9 @@ public final class ShardCatalog {
                 } else {
                     // The file stays available, and the cell's next relay marks it as changed.
                     codeword.removeShard(cell.shardIndex());
+                    if (!codeword.isDecodable()) {
+                        markChanged(file);
+                    }
                 }
             }
             cell.row().setRelay(cell.shardIndex(), null);

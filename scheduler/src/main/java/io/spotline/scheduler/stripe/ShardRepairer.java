@@ -17,6 +17,7 @@ import io.spotline.scheduler.state.StageGrid;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.transfer.CopyPlacement;
+import io.spotline.scheduler.transfer.Replicator;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,12 +77,18 @@ public final class ShardRepairer {
     private final Fleet fleet;
     private final ShardCatalog catalog;
     private final GridPlacement placement;
+    private final Replicator replicator;
     private final Outbox outbox;
     private long nextRetryMicros;
     private long backgroundRepairMicros;
 
     public ShardRepairer(
-            Fleet fleet, ShardCatalog catalog, GridPlacement placement, Outbox outbox) {
+            Fleet fleet,
+            ShardCatalog catalog,
+            GridPlacement placement,
+            Replicator replicator,
+            Outbox outbox) {
+        this.replicator = replicator;
         this.fleet = fleet;
         this.catalog = catalog;
         this.placement = placement;
@@ -216,12 +223,16 @@ public final class ShardRepairer {
                         ? file.codeword
                         : catalog.createCodeword(file, grid.findRow(holder));
         WorkerState sender = codeword.getSender();
-        if ((sender != null && file.holders.contains(sender))
-                || codeword.getFailedSendCount() >= MAX_FAILED_SEND_COUNT) {
+        if (sender != null && file.holders.contains(sender)) {
             return;
         }
         BitSet shardIndexes = codeword.findMissingShards(shardCount);
-        if (shardIndexes.isEmpty()) {
+        codeword.isSendingExhausted =
+                shardIndexes.isEmpty() || codeword.getFailedSendCount() >= MAX_FAILED_SEND_COUNT;
+        if (codeword.isSendingExhausted) {
+            if (!codeword.isDecodable()) {
+                replicator.markChanged(file);
+            }
             return;
         }
         // Stripes that readers wait for go first, without the parity for bursts.

@@ -19,6 +19,7 @@ import io.spotline.protocol.message.ShardsStored;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
@@ -343,6 +344,44 @@ class GridTest {
         listOtherRelayIds(PARITY_COUNT + 1).forEach(cluster::removeWorker);
         cluster.removeWorker(producer.workerId());
         assertThat(isRebuilding()).isFalse();
+    }
+
+    @Test
+    void copiesAFileWhoseShardsTheRelaysRefuse() {
+        listOtherRelayIds(PARITY_COUNT + 1).forEach(cluster::removeWorker);
+        for (int index = 0; index < listOrders(producer.workerId()).size(); index++) {
+            Relays.Builder noRelays =
+                    listOrders(producer.workerId()).get(index).getRelays().toBuilder()
+                            .clearPeers()
+                            .clearShardIndexes();
+            cluster.reportEvent(
+                    producer.workerId(),
+                    createAcknowledgement(producer.task().getKey(), DIGEST, noRelays.build()));
+        }
+        cluster.advanceTime(1_000_000);
+
+        assertThat(cluster.transfersByWorkerId.values().stream().flatMap(List::stream))
+                .anyMatch(
+                        transfer ->
+                                transfer.getKind() == TransferKind.TRANSFER_KIND_COPY
+                                        && transfer.getKey().equals(producer.task().getKey()));
+    }
+
+    @Test
+    void evictsReportedShardsThatBelongToNoCodeword() {
+        long relayId = listOtherRelayIds(1).getFirst();
+        StageKey unstripedStage = STAGE.toBuilder().setStageIndex(2).build();
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        event.getShardUsageBuilder()
+                .addStages(unstripedStage)
+                .addByteCounts(DISK_BUDGET_BYTES * 79 / 100);
+
+        cluster.reportEvent(relayId, event);
+        cluster.advanceTime(200_000);
+
+        assertThat(cluster.messagesByWorkerId.get(relayId))
+                .flatMap(LeaderMessage::getDeletedShardsList)
+                .containsExactly(unstripedStage);
     }
 
     @Test

@@ -3,11 +3,15 @@ package io.spotline.testbed.simulation;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ShardInventory;
+import io.spotline.protocol.message.ShardUsage;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.WorkerEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +42,13 @@ final class WorkerShards {
         }
     }
 
+    private static final double USAGE_REPORT_DELAY_SECONDS = 2;
+
     private final SimulatedWorker worker;
     private final int workerId;
 
     private final List<Cell> cells = new ArrayList<>();
+    private boolean isUsageReportPending;
 
     WorkerShards(SimulatedWorker worker) {
         this.worker = worker;
@@ -55,6 +62,7 @@ final class WorkerShards {
         } else if (worker.disk.reserveShardBytes(byteCount)) {
             cell.byteCount += byteCount;
             cell.fileIds.set(fileId);
+            scheduleUsageReport();
         } else {
             return false;
         }
@@ -127,12 +135,39 @@ final class WorkerShards {
             if (stageFilter.test(cell.stage)) {
                 worker.disk.releaseShardBytes(cell.byteCount);
                 cell.stage.cellsByWorkerId[workerId] = null;
+                scheduleUsageReport();
             }
         }
         cells.removeIf(cell -> stageFilter.test(cell.stage));
     }
 
+    private void scheduleUsageReport() {
+        if (!isUsageReportPending) {
+            isUsageReportPending = true;
+            worker.scheduleAfter(
+                    USAGE_REPORT_DELAY_SECONDS,
+                    () -> {
+                        isUsageReportPending = false;
+                        worker.reportEvent(WorkerEvent.newBuilder().setShardUsage(describeUsage()));
+                    });
+        }
+    }
+
+    private ShardUsage.Builder describeUsage() {
+        Map<SimulatedStage, Long> bytesByStage = new LinkedHashMap<>();
+        cells.forEach(cell -> bytesByStage.merge(cell.stage, cell.byteCount, Long::sum));
+        ShardUsage.Builder usage = ShardUsage.newBuilder();
+        bytesByStage.forEach(
+                (stage, byteCount) -> usage.addStages(createKey(stage)).addByteCounts(byteCount));
+        return usage;
+    }
+
+    private static StageKey.Builder createKey(SimulatedStage stage) {
+        return StageKey.newBuilder().setJobId(stage.job.jobId).setStageIndex(stage.stageIndex);
+    }
+
     void addInventories(Registration.Builder registration) {
+        registration.setShardUsage(describeUsage());
         for (Cell cell : cells) {
             if (cell.fileIds.isEmpty()) {
                 continue;
@@ -140,10 +175,7 @@ final class WorkerShards {
             ShardInventory.Builder inventory =
                     registration
                             .addShardInventoriesBuilder()
-                            .setStage(
-                                    StageKey.newBuilder()
-                                            .setJobId(cell.stage.job.jobId)
-                                            .setStageIndex(cell.stage.stageIndex))
+                            .setStage(createKey(cell.stage))
                             .setRowIndex(cell.rowIndex)
                             .setColumnCount(cell.columnCount)
                             .setShardIndex(cell.shardIndex);

@@ -6,10 +6,14 @@ import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ShardChunk;
 import io.spotline.protocol.message.ShardHeader;
 import io.spotline.protocol.message.ShardInventory;
+import io.spotline.protocol.message.ShardUsage;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +40,7 @@ public final class ShardStore {
 
     private static final long MAX_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 16;
     private static final int INDEX_BYTES_PER_SHARD = 640;
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
     private final WorkerLoop loop;
     private final PartitionStore partitions;
@@ -43,6 +48,7 @@ public final class ShardStore {
     private final Map<StageKey, StageFile> filesByStage = new HashMap<>();
     private long indexBytes;
     private int shardCount;
+    private ShardUsage reportedUsage = ShardUsage.getDefaultInstance();
 
     /** Identifies a shard within its stage. */
     public record ShardId(int partitionIndex, long digest, int shardIndex) {}
@@ -320,6 +326,28 @@ public final class ShardStore {
 
     private static int getColumnCount(Shard shard) {
         return shard.header.getCodeword().getStripeBytesCount();
+    }
+
+    /** Reports each change of the used space, which the leader cannot derive from codewords. */
+    public void startReports(EventSink events) {
+        loop.scheduleAction(
+                REPORT_INTERVAL,
+                () -> {
+                    ShardUsage previousUsage = reportedUsage;
+                    if (!takeUsage().equals(previousUsage)) {
+                        events.reportEvent(WorkerEvent.newBuilder().setShardUsage(reportedUsage));
+                    }
+                    startReports(events);
+                });
+    }
+
+    /** Call on the loop. The result counts as reported. */
+    public synchronized ShardUsage takeUsage() {
+        ShardUsage.Builder usage = ShardUsage.newBuilder();
+        filesByStage.forEach(
+                (stage, file) -> usage.addStages(stage).addByteCounts(file.reservedBytes));
+        reportedUsage = usage.build();
+        return reportedUsage;
     }
 
     public synchronized List<ShardInventory> listShards() {

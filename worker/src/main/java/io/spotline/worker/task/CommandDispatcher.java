@@ -82,6 +82,7 @@ public final class CommandDispatcher {
             Registration.Builder registration, List<CompletedStages> completedStages) {
         services.shardSender().endWaits();
         registration.addAllShardInventories(context.shards().listShards());
+        registration.setShardUsage(context.shards().takeUsage());
         List<PartitionInfo> partitions = context.partitions().listPartitions();
         // Adopted partitions belong to jobs that were started on the previous JVM only.
         Stream.concat(

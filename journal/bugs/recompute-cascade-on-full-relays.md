@@ -1,0 +1,22 @@
+# Relays filled with uncounted shards, and a chain of rebuilds never closed
+
+Found by an independent tester (a model) of recovery, on nine real workers and in the simulator:
+
+```sh
+spotline simulate --job-report benchmarks/full-size/hash-chain-profile.json --data-scale 2200 --ideal-time 8000s --sample 8 \
+    --trace crash --seed 3 --disk-budget 200g --time-limit 20000s
+```
+
+No stage completed from 7,646 s to the limit.
+
+- **Cause:** The leader derived a disk's use from the codewords that it knew. Shards of former cells, of cancelled attempts and of lost files were missing from that sum,
+  after a change of leader or a worker's pause. At 7,200 s it counted 13.7 TB of a true 14.9 TB. It kept choosing relays that refused shards, evicted nothing there, and gave up
+  on each file after three sends. Two thirds of the files in use then had one holder and no decodable shards, so every loss opened holes in each level.
+- **Fix 1:** Workers report the size of their shards by stage, and the leader takes the larger of that and its own count. Above half of the budget, it first evicts the shards of
+  stages in which the worker has no cell. Counting each path in the leader was the alternative, but shards of cancelled attempts are never reported to it, and 93d4df9 had already closed one such path.
+- **Fix 2:** A file whose shards cannot be decoded, and cannot be sent, gets a second whole copy. This also covers a full shard index, broken links and too few relays.
+  Moving a cell after refusals was not built: a sender's own broken links would evict good relays.
+- **Result (simulated, one run each):** The night ends after 13,737 s with fix 1, and after 15,006 s with both. The runs diverge after the burst at 8,195 s, which
+  in both loses more than the parity that such disks hold, and rolls back 16 stages to the last checkpoint.
+- **Cost:** One small event per relay every 2 s while its shards change. The report's `parity_count` is still the chosen parity.
+- **Tests:** `GridTest.evictsReportedShardsThatBelongToNoCodeword` and `copiesAFileWhoseShardsTheRelaysRefuse`; `ShardSendingTest.relayRefusesShardsBeyondItsShareOfTheDiskUntilADeletion`.
