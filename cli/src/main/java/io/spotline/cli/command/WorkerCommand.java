@@ -172,8 +172,15 @@ final class WorkerCommand implements Callable<Integer> {
         LoggerFactory.getILoggerFactory();
         StandardStreams.replaceStreams();
         CompletableFuture<Boolean> notice = new CompletableFuture<>();
-        JvmShutdown.interceptSignals(() -> notice.complete(true));
-        Worker worker = Worker.start(createConfig(), supervisor);
+        Worker worker;
+        try {
+            JvmShutdown.interceptSignals(() -> notice.complete(true));
+            worker = Worker.start(createConfig(), supervisor);
+        } catch (IOException | RuntimeException e) {
+            // Another JVM would fail in the same way.
+            supervisor.getCrashRecord().clearRecord();
+            throw e;
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(worker, supervisor)));
         var _ = notice.thenRun(worker::beginDrain);
         return awaitExit(worker).getNumber();

@@ -5,7 +5,6 @@ import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +15,7 @@ public final class PartitionAdoption {
     private PartitionAdoption() {}
 
     /**
-     * Moves the files in the inventory of {@code previousWorkerId} to {@code partitions}, before
+     * Links the files in the inventory of {@code previousWorkerId} into {@code partitions}, before
      * the worker loop uses that. It verifies each file's index, length and digest. The blocks are
      * left to their readers, which verify them anyway, because a full disk takes minutes to read.
      */
@@ -30,7 +29,8 @@ public final class PartitionAdoption {
             try {
                 StoredPartition.readIndex(previousFile, info.getDigest());
                 Path file = partitions.allocateFile(id);
-                Files.move(previousFile, file, StandardCopyOption.ATOMIC_MOVE);
+                // The original stays for the next JVM, in case this one is killed during its start.
+                Files.createLink(file, previousFile);
                 partitions.addPartition(info, entry.getFileId(), file);
             } catch (IOException e) {
                 LOG.warn("Cannot adopt partition {}: {}", id, e.toString());

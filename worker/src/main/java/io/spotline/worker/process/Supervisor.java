@@ -2,6 +2,7 @@ package io.spotline.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.ProcessCrash;
@@ -48,8 +49,9 @@ public final class Supervisor {
     }
 
     /**
-     * Consumes the files that the launcher's system properties name, and kills the predecessor's
-     * child processes. Until the worker has started, the supervisor exits if this JVM does.
+     * Reads the files that the launcher's system properties name, and kills the predecessor's child
+     * processes. The predecessor's record stays until the worker has started, so that a kill in
+     * between leads to another JVM. If the start fails, call {@link CrashRecord#clearRecord}.
      */
     public static Supervisor attachToLauncher() throws IOException {
         String recordPath = System.getProperty("spotline.crashRecord");
@@ -61,8 +63,9 @@ public final class Supervisor {
         ProcessRecord record;
         try (InputStream input = Files.newInputStream(Path.of(recordPath))) {
             record = ProcessRecord.parseDelimitedFrom(input);
-        } finally {
+        } catch (InvalidProtocolBufferException e) {
             Files.write(Path.of(recordPath), new byte[0]);
+            throw e;
         }
         if (record != null && record.getNextUsesDefaultPoolSize()) {
             CommonPoolSize.restoreJdkDefault();
