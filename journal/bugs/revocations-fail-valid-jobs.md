@@ -24,4 +24,5 @@ by itself continues, so attempts cannot abort each other without end. A longer t
 | A job's data fills the disks of a complete fleet | 15 s for a large task, otherwise 4 minutes instead of 15 s |
 | The same after an unreplaced loss; refused credentials; a failing disk | Never |
 
-**Tests.** `FailureRuleTest`, `DiskFaultTest.finishesTheOldestAttemptThatFits`, `TaskTest.reportsAnExceptionOfDefineAsRetryable`, `SideFileCacheTest`.
+**Tests.** `FailureRuleTest`, `DiskFaultTest.finishesTheOldestAttemptThatFits`, `TaskTest.reportsAnExceptionOfDefineAsRetryable`, `SideFileCacheTest`,
+and `SimulationTest.stallsOnTheFullDisksOfSurvivorsUntilTheReplacementsRegister`. The simulator had reported a full disk as a preemption, which hid this bug.

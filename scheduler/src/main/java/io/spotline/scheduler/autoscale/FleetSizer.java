@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * InputPhase} lowers that number.
  */
 public final class FleetSizer {
+    /** A job that fails on this many further workers is the likely cause itself. */
+    private static final int MAX_SUBSTITUTE_COUNT = 2;
+
     private final SchedulerConfig config;
     private final double startupSeconds;
     private final Map<Long, JobRun> jobsById;
@@ -213,7 +216,19 @@ public final class FleetSizer {
                 updateInputPhase(nowSeconds, readingStages, countWorkers(readingJobsWidth));
         return Math.max(
                 Math.max(1, minCount),
-                limitCount((long) readingCount + countWorkers(otherTaskCount)));
+                limitCount(
+                        (long) readingCount + countWorkers(otherTaskCount) + countSubstitutes()));
+    }
+
+    /** Returns the number of workers to add for those that fail every attempt of a job. */
+    private long countSubstitutes() {
+        return jobsById.values().stream()
+                .flatMap(job -> job.failuresByWorker.entrySet().stream())
+                .filter(entry -> entry.getValue().isPersistent())
+                .map(Map.Entry::getKey)
+                .distinct()
+                .limit(MAX_SUBSTITUTE_COUNT)
+                .count();
     }
 
     /**

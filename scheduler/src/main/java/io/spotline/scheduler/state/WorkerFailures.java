@@ -5,6 +5,8 @@ import java.util.Set;
 
 /** The failures of one job's tasks on one worker. They have no effect on other jobs. */
 public final class WorkerFailures {
+    private static final int PERSISTENT_FAILURE_COUNT = 5;
+
     /** The stages in which the worker's latest attempt failed. */
     public final Set<StageRun> failedStages = new HashSet<>();
 
@@ -21,6 +23,11 @@ public final class WorkerFailures {
 
     public String lastMessage = "";
     public String quarantineReason = "";
+
+    /** Returns whether so many attempts in a row have failed that the job cannot use the worker. */
+    public boolean isPersistent() {
+        return failureCount >= PERSISTENT_FAILURE_COUNT;
+    }
 
     public boolean isQuarantined(long nowMicros) {
         return quarantineCount > 0 && backoffEndMicros > nowMicros;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JvmRequest;
@@ -35,6 +36,17 @@ class UsableWorkersTest {
                 1, WorkerEvent.newBuilder().setJvmRequest(JvmRequest.newBuilder().setJobId(9)));
 
         advanceSeconds(2);
+
+        assertThat(cluster.getUsableWorkerCount()).isEqualTo(2);
+    }
+
+    @Test
+    void countsASubstituteForAWorkerThatFailsEveryAttempt() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+
+        cluster.failEveryLease(
+                ScriptedCluster.createFailure(FailureKind.FAILURE_KIND_WORKER, "I/O error"), 10);
 
         assertThat(cluster.getUsableWorkerCount()).isEqualTo(2);
     }

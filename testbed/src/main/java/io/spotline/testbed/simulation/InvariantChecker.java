@@ -165,15 +165,14 @@ final class InvariantChecker {
                                                         && WORKING_PHASES.contains(attempt.phase));
         Optional<JobReport> report =
                 isWorking ? Optional.empty() : cluster.leader.createJobReport(job);
-        if (report.isEmpty()) {
+        if (report.isEmpty() || !report.get().getState().equals(JobStates.RUNNING)) {
             idleStartSeconds.remove(job);
             return;
         }
         double nowSeconds = cluster.clock.getNowSeconds();
         double idleSeconds = nowSeconds - idleStartSeconds.computeIfAbsent(job, _ -> nowSeconds);
         require(
-                idleSeconds < cluster.control.registrationGraceSeconds() + MAX_IDLE_SECONDS
-                        || !report.get().getState().equals(JobStates.RUNNING),
+                idleSeconds < cluster.control.registrationGraceSeconds() + MAX_IDLE_SECONDS,
                 "job %s is reported as running without progress",
                 job.jobId);
     }

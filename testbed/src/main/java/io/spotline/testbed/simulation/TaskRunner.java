@@ -377,7 +377,7 @@ final class TaskRunner {
                                 range, sizeFraction, attempt.spec.getAttemptId(), computeMicros)
                         : cluster.createPiece(attempt, range, false, sizeFraction, computeMicros);
         if (!worker.disk.addReplica(piece.content, 0)) {
-            failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
+            failForDiskBudget(attempt, piece);
             return null;
         }
         if (attempt.spec.getPublishesRuns() && !piece.hasSucceeded()) {
@@ -440,7 +440,7 @@ final class TaskRunner {
                         attempt.computeMicros
                                 + (attempt.pieces == null ? 0 : attempt.pieces.getComputeMicros()));
         if (!worker.disk.addReplica(content, objectId)) {
-            failAttempt(attempt, FailureKind.FAILURE_KIND_PREEMPTED, "the disk budget is exceeded");
+            failForDiskBudget(attempt, partition);
             return;
         }
         if (objectId != 0) {
@@ -476,16 +476,32 @@ final class TaskRunner {
                                         .setPartition(info)));
     }
 
+    private void failForDiskBudget(TaskAttempt attempt, SimulatedPartition file) {
+        failAttempt(
+                attempt,
+                TaskFailed.newBuilder()
+                        .setKind(FailureKind.FAILURE_KIND_WORKER)
+                        .setExceedsDiskBudget(true)
+                        .setRequiredDiskBytes(file.storedBytes)
+                        .setFailure(
+                                Failure.newBuilder().setMessage("the disk budget is exceeded")));
+    }
+
     private void failAttempt(TaskAttempt attempt, FailureKind kind, String message) {
+        failAttempt(
+                attempt,
+                TaskFailed.newBuilder()
+                        .setKind(kind)
+                        .setFailure(Failure.newBuilder().setMessage(message)));
+    }
+
+    private void failAttempt(TaskAttempt attempt, TaskFailed.Builder failure) {
         endAttempt(attempt);
         worker.shardSender.flushReports(attempt);
         worker.reportEvent(
                 WorkerEvent.newBuilder()
                         .setTaskFailed(
-                                TaskFailed.newBuilder()
-                                        .setAttemptId(attempt.spec.getAttemptId())
-                                        .setKind(kind)
-                                        .setFailure(Failure.newBuilder().setMessage(message))
+                                failure.setAttemptId(attempt.spec.getAttemptId())
                                         .setComputeMicros(attempt.computeMicros)));
         fillSlots();
     }

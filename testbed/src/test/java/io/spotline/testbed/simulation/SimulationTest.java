@@ -15,6 +15,7 @@ import io.spotline.testbed.trace.TraceEvent;
 import io.spotline.testbed.trace.TraceEvent.Kind;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -122,6 +123,38 @@ class SimulationTest {
         assertThat(copies.report().getRebuiltPartitionCount()).isZero();
         assertThat(copies.measurements().wallSeconds())
                 .isLessThan(lineage.measurements().wallSeconds());
+    }
+
+    /** One stage of 320 MB exceeds the disks of the two survivors. */
+    @Test
+    void stallsOnTheFullDisksOfSurvivorsUntilTheReplacementsRegister() {
+        List<TraceEvent> events = new ArrayList<>();
+        IntStream.range(0, 6).forEach(slot -> events.add(new TraceEvent(5, Kind.REVOKE, slot, 0)));
+        IntStream.range(0, 6)
+                .forEach(slot -> events.add(new TraceEvent(900, Kind.RESTORE, slot, 0)));
+        Scenario scenario =
+                Scenario.createBaseline(
+                                new JobProfile(
+                                        "chain",
+                                        ShuffleChains.createStages(3, 32, 1e9, 320e6, 320, 0)),
+                                new FleetProfile(
+                                        8,
+                                        2,
+                                        100e6,
+                                        new NetworkProfile(1.25e9, 0.5e9, 2.5e-9),
+                                        0,
+                                        0),
+                                StoreProfile.SPLIT,
+                                ControlProfile.FULL_SIZE,
+                                3600)
+                        .withTrial(PolicyKind.LINEAGE, new Trace(events), NO_HISTORY, 1);
+        Simulation simulation = new Simulation(scenario);
+        List<String> lines = new ArrayList<>();
+        simulation.enableTimeline(lines::add, 100);
+
+        assertThat(simulation.runJob().isCompleted()).isTrue();
+        assertThat(lines)
+                .anyMatch(line -> line.contains("stalled: every attempt fails: the disk budget"));
     }
 
     @Test
