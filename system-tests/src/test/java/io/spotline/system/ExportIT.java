@@ -134,7 +134,8 @@ class ExportIT extends WorkerFaultFixture {
                 "the export has ended",
                 () -> cluster.store.findObject(BUCKET_URI + "/plain/_SUCCESS").isPresent());
         cluster.storeFaults.addRule(
-                FaultRule.createRule("GET", "/plain/rows/", Action.HOLD_BEFORE));
+                FaultRule.createRule("GET", "/plain/rows/", Action.HOLD_BEFORE)
+                        .withCount(Integer.MAX_VALUE));
 
         assertThat(requestExport(BUCKET_URI + "/plain").body()).contains("\"is_complete\": true");
     }

@@ -28,6 +28,12 @@ class ResourceLimitsIT {
     }
 
     @Test
+    void completesAlthoughTwoProcessorsBeforeTheGateWouldExceedTheHeap() throws Exception {
+        assertThat(sumCounts("state-before-gate", "--disk-budget=1g"))
+                .isEqualTo((long) ResourceBoundJob.GATED_TASK_COUNT * SEED_COUNT);
+    }
+
+    @Test
     void completesAlthoughTwoProcessorsWouldExceedTheHeap() throws Exception {
         assertThat(sumCounts("state", "--disk-budget=1g"))
                 .isEqualTo((long) STATEFUL_TASK_COUNT * SEED_COUNT);

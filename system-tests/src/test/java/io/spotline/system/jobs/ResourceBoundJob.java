@@ -19,6 +19,7 @@ public final class ResourceBoundJob implements Job {
     public static final int SEED_COUNT = 400;
     public static final int VALUES_PER_SEED = 25_000;
     public static final int STATEFUL_TASK_COUNT = 9;
+    public static final int GATED_TASK_COUNT = 4;
     public static final int ACCUMULATOR_KEY_COUNT = 12_000;
     private static final int ACCUMULATOR_LENGTH = 4096;
     private static final long SEED_NANOS = 15_000_000;
@@ -28,6 +29,7 @@ public final class ResourceBoundJob implements Job {
         Dataset<Long> counts =
                 switch (pipeline.getArgument("kind")) {
                     case "expansion" -> countExpandedSeeds(pipeline);
+                    case "state-before-gate" -> countWithLargeStateBeforeGate(pipeline);
                     case "state" -> countWithLargeState(pipeline);
                     default -> countInGrowingAccumulators(pipeline);
                 };
@@ -47,11 +49,20 @@ public final class ResourceBoundJob implements Job {
                 .countByKey(Long.class, (_, count) -> count);
     }
 
+    /** Each range of a divided task creates the processor again. */
+    private static Dataset<Long> countWithLargeStateBeforeGate(Pipeline pipeline) {
+        return pipeline.range(GATED_TASK_COUNT)
+                .mapPartitions(Long.class, _ -> new LargeProcessor(SEED_COUNT))
+                .map(Long.class, ResourceBoundJob::delaySeed)
+                .keyByLong(_ -> 0)
+                .countByKey(Long.class, (_, count) -> count);
+    }
+
     /** The processor is behind the cut, so a head keeps it while it waits for pieces. */
     private static Dataset<Long> countWithLargeState(Pipeline pipeline) {
         return createSeeds(pipeline, STATEFUL_TASK_COUNT)
                 .map(Long.class, ResourceBoundJob::delaySeed)
-                .mapPartitions(Long.class, _ -> new LargeProcessor())
+                .mapPartitions(Long.class, _ -> new LargeProcessor(1))
                 .keyByLong(_ -> 0)
                 .countByKey(Long.class, (_, count) -> count);
     }
@@ -93,18 +104,23 @@ public final class ResourceBoundJob implements Job {
         return seed;
     }
 
-    /** Holds 55% of the heap. */
+    /** Holds 55% of the heap, and emits {@code resultCount} records for each one. */
     private static final class LargeProcessor implements PartitionProcessor<Long, Long> {
         private static final int CHUNK_BYTES = 64 << 10;
 
         private final List<byte[]> chunks = new ArrayList<>();
+        private final int resultCount;
+
+        LargeProcessor(int resultCount) {
+            this.resultCount = resultCount;
+        }
 
         @Override
         public void process(Long number, Emitter<Long> output) {
             while ((long) chunks.size() * CHUNK_BYTES < 0.55 * Runtime.getRuntime().maxMemory()) {
                 chunks.add(new byte[CHUNK_BYTES]);
             }
-            output.emit(number);
+            LongStream.range(0, resultCount).forEach(output::emit);
         }
     }
 }

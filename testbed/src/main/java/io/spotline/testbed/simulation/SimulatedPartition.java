@@ -5,6 +5,7 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -100,11 +101,20 @@ sealed class SimulatedPartition permits SimulatedPiece {
         return firstSuccessMicros != Long.MAX_VALUE;
     }
 
-    /** Returns whether the task has a result, or has the last of the runs that make up one. */
+    /** Returns whether the task has a result, or runs that cover all its positions. */
     boolean hasReachedEnd() {
-        return hasSucceeded()
-                || runsById.values().stream()
-                        .anyMatch(run -> run.hasSucceeded() && run.range.getEnd() == Positions.END);
+        long coveredEnd = 0;
+        for (PositionRange range :
+                runsById.values().stream()
+                        .filter(SimulatedPartition::hasSucceeded)
+                        .map(run -> run.range)
+                        .sorted(Comparator.comparingLong(PositionRange::getFirst))
+                        .toList()) {
+            if (range.getFirst() <= coveredEnd) {
+                coveredEnd = Math.max(coveredEnd, range.getEnd());
+            }
+        }
+        return hasSucceeded() || coveredEnd == Positions.END;
     }
 
     /** Returns the digest that attempt {@code attemptId} produces. */
