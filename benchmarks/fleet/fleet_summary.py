@@ -22,6 +22,7 @@ CAUSES = [
     "tail",
     "tail_fetching",
     "barrier",
+    "stalled",
     "absent",
     "leader_change",
 ]

@@ -404,6 +404,19 @@ class CheckTest(HistoryTestCase):
         self.assert_violation("accounting", "wall_seconds=20")
         self.assert_violation("accounting", "compute_seconds=0.05")
 
+    def test_rejects_compute_time_beyond_the_lifetime_of_the_slots(self) -> None:
+        self.final_report["compute_seconds"] = 20
+        self.assert_violation("accounting", "expected 0.10 to 16.20")
+
+    def test_rejects_compute_time_without_a_rebuild(self) -> None:
+        self.final_report["compute_seconds"] = 0.15
+        self.assertNotIn("accounting", find_violations(History(self.events)))
+        self.events += [
+            TaskEvent("job", "probe-read", 0, "start", 11.6, "worker0-1"),
+            TaskEvent("job", "probe-read", 0, "end", 11.8, "worker0-1"),
+        ]
+        self.assert_violation("accounting", "compute_seconds=0.15, expected 0.20")
+
     def test_rejects_cancelled_job_without_compute_time(self) -> None:
         self.final_report |= {"state": "cancelled", "compute_seconds": 0}
         self.assert_violation("accounting", "compute_seconds=0")

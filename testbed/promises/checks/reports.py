@@ -7,6 +7,7 @@ from itertools import groupby, pairwise
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline
+from promises.clients import SLOTS_PER_WORKER
 from promises.decision_log import FILE_LIST_SUFFIX
 from promises.history import TaskEvent
 from promises.reference import compute_row_delay_seconds
@@ -189,6 +190,46 @@ def is_compute_time_lost(
     )
 
 
+def count_repeated_executions(timeline: Timeline, job: Job) -> int:
+    """Count the finished executions of each task beyond its first, on workers that outlived the job.
+
+    An execution that overlaps the previous one is a duplicate. It is left out, because its
+    cancellation ends its accounting.
+    """
+    end_time = job.get_first_reply_time("completed")
+    start_times: dict[tuple[str, int, str], float] = {}
+    finish_times: dict[tuple[str, int], float] = {}
+    repetition_count = 0
+    for event in sorted(job.task_events, key=lambda event: event.time):
+        task = (event.operator, event.partition_index)
+        if event.step == "start":
+            start_times[*task, event.process] = event.time
+        elif (
+            event.step == "end"
+            and event.time < job.get_earliest_time("commit")
+            and timeline.end_times.get(event.process, math.inf) > end_time
+        ):
+            start_time = start_times.get((*task, event.process), -math.inf)
+            repetition_count += start_time > finish_times.get(task, math.inf)
+            finish_times[task] = event.time
+    return repetition_count
+
+
+def compute_max_slot_seconds(
+    timeline: Timeline, start_time: float, end_time: float
+) -> float:
+    """Return the slot time of the fleet, with each ended worker's until its loss is detected."""
+    loss_count = sum(
+        process.startswith("worker")
+        and start_time - STALL_DETECTION_SECONDS < time < end_time
+        for process, time in timeline.end_times.items()
+    )
+    return (
+        timeline.settings.slot_count * (end_time - start_time)
+        + loss_count * SLOTS_PER_WORKER * STALL_DETECTION_SECONDS
+    )
+
+
 def check_accounting(timeline: Timeline) -> Iterator[str]:
     """Wall time agrees with the clients' clock, and compute time with the task log."""
     clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
@@ -234,8 +275,14 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
             min_compute_seconds += compute_row_delay_seconds(
                 job.submission.kind, job.submission.delay_millis
             )
-        # A lost attempt is charged until its loss is detected, beside its replacement.
-        max_compute_seconds = 2 * timeline.settings.slot_count * max_wall_seconds
+            min_compute_seconds += (
+                count_repeated_executions(timeline, job)
+                * job.submission.delay_millis
+                / 1000
+            )
+        max_compute_seconds = compute_max_slot_seconds(
+            timeline, job.submission.time, job.get_first_reply_time(state)
+        )
         compute_seconds = job.final_report.get("compute_seconds", 0)
         if not min_compute_seconds <= compute_seconds <= max_compute_seconds:
             yield f"{job}: compute_seconds={compute_seconds}, expected {min_compute_seconds:.2f} to {max_compute_seconds:.2f}"

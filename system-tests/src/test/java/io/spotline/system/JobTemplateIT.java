@@ -61,7 +61,7 @@ class JobTemplateIT {
         assertThat(TestFiles.concatenateParts(directory.resolve("out"))).isEqualTo("b\t2\na\t1\n");
         assertThat(directory.resolve("report.html"))
                 .content()
-                .contains(report.get("job_id").getAsString());
+                .contains(report.get("job_id").getAsString(), "trace at time scale 10");
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.ObservedJob;
 import io.spotline.system.jobs.ParseNumbersJob;
+import io.spotline.testbed.store.FaultRule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -267,6 +268,44 @@ class WebPageIT {
     }
 
     /** Returns the URL of the coordinator. */
+    @Test
+    void showsStoreOutageAlsoInASelectionAndAfterAReload() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "web-page");
+                Browser browser = new Browser(directory.resolve("browser"))) {
+            cluster.holdStage(1);
+            String jobId = cluster.submitGatedJob("checkpoint-all");
+            String url = signIn(browser, cluster, 0);
+            browser.openPage(url + "/#job/" + jobId);
+            browser.awaitText("#decisions", "because the policy saves every stage");
+            browser.openPage(url + "/#");
+            browser.awaitText("#jobs .state", "running");
+            browser.evaluateExpression(
+                    "(text => getSelection().setBaseAndExtent(text, 0, text, text.length))(document.querySelector('#jobs .state').firstChild)");
+
+            for (String method : List.of("GET", "HEAD", "PUT")) {
+                cluster.storeFaults.addRule(
+                        FaultRule.createRule(method, ".*", FaultRule.Action.SLOW_DOWN)
+                                .withCount(Integer.MAX_VALUE));
+            }
+            cluster.releaseStage(1);
+
+            browser.awaitText(".figures", "unreachable");
+            browser.awaitText("#jobs .state", "stalled");
+            browser.evaluateExpression("location.reload()");
+            browser.awaitText("#jobs", jobId);
+            assertThat(browser.getTexts("#workers tbody tr")).hasSize(TestCluster.WORKER_COUNT);
+            browser.saveScreenshot("cluster-without-store");
+            browser.openPage(url + "/#job/" + jobId);
+            browser.awaitText(".alert", "Stalled: the object store is unreachable");
+            browser.awaitText(".alert.notice", "The compute time and the bill are as of");
+            browser.awaitText("#time-causes", "stalls");
+            browser.saveScreenshot("job-without-store");
+
+            cluster.storeFaults.clearRules();
+            browser.awaitText("h1", "completed");
+        }
+    }
+
     private static String signIn(Browser browser, TestCluster cluster, int coordinatorIndex)
             throws Exception {
         String url = cluster.processes.getCoordinatorAddresses().get(coordinatorIndex).getApiUrl();

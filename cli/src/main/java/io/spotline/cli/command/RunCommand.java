@@ -148,7 +148,7 @@ final class RunCommand implements Callable<Integer> {
                     deleteAttemptsOnClose(cluster, report);
                 }
             }
-            htmlReport.writeReport(report);
+            htmlReport.writeReport(report, HtmlReportOption.formatOrigin(timeScale));
             output.printResult(report, JobFormats.formatSummary(report));
             return WaitOptions.getExitCode(report).getNumber();
         }

@@ -12,6 +12,7 @@ import io.spotline.cli.cluster.TraceRun;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.Table;
+import io.spotline.cli.option.HtmlReportOption;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.examples.nightly.NightlyDigests;
@@ -131,9 +132,7 @@ final class DemoRun {
                 exitCode = verifyOutput(downloadOutput(cluster), expectedDigests);
             }
             options.files.writeReport(
-                    report,
-                    extraFields,
-                    timeScale == 1 ? "" : "trace at time scale %.0f".formatted(timeScale));
+                    report, extraFields, HtmlReportOption.formatOrigin(timeScale));
             if (options.files.savesHistory()) {
                 options.files.writeHistory(client.getStatistics());
             }

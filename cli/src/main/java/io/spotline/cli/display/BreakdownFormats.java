@@ -39,6 +39,7 @@ public final class BreakdownFormats {
                     new Cause("tail", TimeBreakdown::getTailSeconds),
                     new Cause("(fetching)", TimeBreakdown::getTailFetchingSeconds),
                     new Cause("barrier", TimeBreakdown::getBarrierSeconds),
+                    new Cause("stalled", TimeBreakdown::getStalledSeconds),
                     new Cause("absent", TimeBreakdown::getAbsentSeconds),
                     new Cause("leader", TimeBreakdown::getLeaderChangeSeconds));
 

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 
 /** Text forms of a {@link JobReport}. Results of several lines end with a line feed. */
 public final class JobFormats {
+    private static final double MAX_ACCOUNTING_AGE_SECONDS = 5;
+
     private static final int MAX_STAGE_NAME_LENGTH = 40;
 
     private JobFormats() {}
@@ -91,6 +93,11 @@ public final class JobFormats {
                         .addRow(
                                 "  price-weighted",
                                 formatSeconds(report.getPriceWeightedWorkerSeconds()));
+        if (!JobStates.isTerminal(report.getState())
+                && report.getWallSeconds() - report.getAccountedWallSeconds()
+                        > MAX_ACCOUNTING_AGE_SECONDS) {
+            table.addRow("compute and bill as of", formatSeconds(report.getAccountedWallSeconds()));
+        }
         if (report.hasDollarBill()) {
             addDollarRows(table, report);
         }

@@ -3,6 +3,8 @@ package io.spotline.cli.option;
 import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.message.JobReport;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,17 @@ public final class HtmlReportOption {
 
     public void writeReport(JobReport report) throws IOException {
         writeReport(report, "");
+    }
+
+    /** Returns the origin of a job whose trace's times were divided by {@code timeScale}. */
+    public static String formatOrigin(double timeScale) {
+        return timeScale == 1
+                ? ""
+                : "trace at time scale "
+                        + BigDecimal.valueOf(timeScale)
+                                .round(new MathContext(4))
+                                .stripTrailingZeros()
+                                .toPlainString();
     }
 
     /** {@code origin} is as in {@link WebPage#formatReportPage}. */

@@ -59,7 +59,7 @@ final class JobReporter {
         JobReport report = createReport(job.get());
         boolean isLogged = awaitLogged(getDecisionSequence(jobId));
         return Optional.of(
-                replaceUnloggedTimes(jobId, isLogged ? report : markStalled(jobId, report)));
+                replaceUnloggedTimes(job.get(), isLogged ? report : markStalled(jobId, report)));
     }
 
     /**
@@ -84,14 +84,16 @@ final class JobReporter {
                         .collect(Collectors.toMap(jobId -> jobId, this::getDecisionSequence));
         awaitLogged(decisionSequencesByJobId.values().stream().reduce(0L, Math::max));
         List<JobReport> summaries = new ArrayList<>();
-        reportsByJobId.forEach(
-                (jobId, report) -> {
+        loggedJobs.forEach(
+                job -> {
+                    long jobId = job.getJobId();
+                    JobReport report = Objects.requireNonNull(reportsByJobId.get(jobId));
                     boolean isLogged =
                             decisionSequencesByJobId.getOrDefault(jobId, 0L)
                                     <= leader.getDecisions().getLoggedSequence();
                     summaries.add(
                             replaceUnloggedTimes(
-                                            jobId, isLogged ? report : markStalled(jobId, report))
+                                            job, isLogged ? report : markStalled(jobId, report))
                                     .toBuilder()
                                     .clearStages()
                                     .clearDecisions()
@@ -119,20 +121,29 @@ final class JobReporter {
     }
 
     /**
-     * Takes the wall, compute and billed times from the decision log, unless {@code report} is
-     * final. A new leader or a recovered group continues from there, so later values could
-     * decrease.
+     * Takes the compute and billed times from the decision log, unless {@code report} is final. A
+     * recovered group continues from there, so later values could decrease. The wall time is that
+     * of the replicated accounting of {@code job}, because every leader derives it from the
+     * submission.
      */
-    private JobReport replaceUnloggedTimes(long jobId, JobReport report) {
+    private JobReport replaceUnloggedTimes(JobMetadata job, JobReport report) {
         if (JobStates.isTerminal(report.getState())) {
             return report;
         }
-        JobReport accounting = leader.getDecisions().getLoggedAccounting(jobId);
+        JobReport accounting = leader.getDecisions().getLoggedAccounting(job.getJobId());
         JobReport.Builder logged = report.toBuilder().clearDollarBill();
         if (accounting.hasDollarBill()) {
             logged.setDollarBill(accounting.getDollarBill());
         }
-        return logged.setWallSeconds(accounting.getWallSeconds())
+        double wallSeconds =
+                job.records().stream()
+                        .mapToDouble(
+                                retained -> retained.getRecord().getAccounting().getWallSeconds())
+                        .reduce(accounting.getWallSeconds(), Math::max);
+        return logged.setWallSeconds(wallSeconds)
+                .setAccountedWallSeconds(accounting.getWallSeconds())
+                .setFleetSlotSeconds(accounting.getFleetSlotSeconds())
+                .setVerificationSeconds(accounting.getVerificationSeconds())
                 .setComputeSeconds(accounting.getComputeSeconds())
                 .setRecomputedSeconds(accounting.getRecomputedSeconds())
                 .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())

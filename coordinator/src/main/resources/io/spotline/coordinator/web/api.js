@@ -39,6 +39,19 @@ async function fetchClusterStatus() {
   return cluster;
 }
 
+/**
+ * Returns `{ body }`, or `{ error }` if the leader answers that it cannot serve `path` now, as
+ * without the store. A view then shows its other data.
+ */
+async function fetchOptionalJson(path) {
+  try {
+    return { body: await fetchJson(path) };
+  } catch (error) {
+    if (error.status !== 503 || error.code === "not_leader") throw error;
+    return { error };
+  }
+}
+
 function createCoordinatorLinks() {
   const links = coordinatorAddresses
     .filter((address) => address !== location.host)

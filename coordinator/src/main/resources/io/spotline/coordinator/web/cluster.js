@@ -119,6 +119,7 @@ function createClusterView() {
   const getJobId = (job) => job.job_id;
   const jobs = createTable("jobs", JOB_COLUMNS, { emptyText: "There are no jobs.", getKey: getJobId, filterLabel: "Filter jobs" });
   const retainedJobs = createOptionalTable("Retained data, for --resume", "retained", RETAINED_JOB_COLUMNS, { getKey: getJobId });
+  const retainedError = createElement("div", { id: "retained-error" });
   const pools = createOptionalTable("Fleet controller", "pools", POOL_COLUMNS, { getKey: (pool) => pool.pool });
   const refusedProcesses = createOptionalTable("Refused for their release", "refused", REFUSED_PROCESS_COLUMNS, { getKey: (process) => process.address });
   const coordinators = createTable("coordinators", COORDINATOR_COLUMNS, { getKey: (member) => member.api_address });
@@ -132,15 +133,17 @@ function createClusterView() {
       refusedProcesses.element,
       pools.element,
       retainedJobs.element,
+      retainedError,
       createSection("Coordinators", coordinators.element),
       createSection("Workers", workers.element),
     ],
     async refreshView() {
-      const [cluster, jobList, retainedList] = await Promise.all([fetchClusterStatus(), fetchJson("v1/jobs"), fetchJson("v1/retained")]);
+      const [cluster, jobList, retainedList] = await Promise.all([fetchClusterStatus(), fetchJson("v1/jobs"), fetchOptionalJson("v1/retained")]);
       setChildren(figures, createClusterFigures(cluster));
       setChildren(fleetPlan, [`Plan: ${cluster.fleet_plan}`]);
       jobs.setItems(jobList.jobs.sort(compareJobs));
-      retainedJobs.setItems(retainedList.jobs);
+      retainedJobs.setItems(retainedList.body?.jobs ?? []);
+      setChildren(retainedError, [retainedList.error && createAlert("notice", `The retained data cannot be listed: ${retainedList.error.message}`)]);
       pools.setItems(cluster.pools);
       refusedProcesses.setItems(cluster.refused_processes);
       coordinators.setItems(cluster.coordinators);

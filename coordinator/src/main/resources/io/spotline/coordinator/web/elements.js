@@ -66,27 +66,17 @@ function createLegend(entries, ...notes) {
   );
 }
 
-/** The latest text of each node that was not updated because the selection ends in it. */
-const deferredTextsByNode = new Map();
-
 function listSelectionEnds() {
   const selection = getSelection();
   return selection.isCollapsed ? [] : [selection.anchorNode, selection.focusNode];
 }
 
-function setText(node, text) {
-  deferredTextsByNode.delete(node);
-  if (node.data === text) return;
-  if (listSelectionEnds().includes(node)) deferredTextsByNode.set(node, text);
-  else node.data = text;
-}
-
-document.addEventListener("selectionchange", () =>
-  [...deferredTextsByNode].forEach(([node, text]) => setText(node, text)),
-);
-
 function updateNode(node, template) {
-  if (node instanceof Text) return setText(node, template.data);
+  if (node instanceof Text) {
+    // An assignment of equal text would collapse a selection in it.
+    if (node.data !== template.data) node.data = template.data;
+    return;
+  }
   for (const { name } of [...node.attributes]) {
     // The user opens a details element.
     if (name !== "open" && !template.hasAttribute(name)) node.removeAttribute(name);

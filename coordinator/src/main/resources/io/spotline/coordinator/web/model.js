@@ -6,6 +6,7 @@ const TIME_CAUSES = [
   ["recomputed", "repeated work", "attempts were discarded, or rebuilt lost partitions", (times) => times.discarded_seconds + times.rebuilding_seconds],
   ["lost-input", "lost input", "tasks waited for a rebuild or a restore", (times) => times.lost_input_seconds],
   ["absent", "absent workers", "workers were revoked, draining or quarantined", (times) => times.absent_seconds],
+  ["stall", "stalls", "the job was stalled", (times) => times.stalled_seconds ?? 0],
   ["leader", "leader changes", "no coordinator assigned tasks", (times) => times.leader_change_seconds],
   ["transfer", "transfers", "slots waited for input or output", (times) => times.fetching_seconds + times.output_seconds],
   ["idle", "idle slots", "slots waited for a stage's last tasks or the next stage", (times) => times.tail_seconds + times.barrier_seconds],

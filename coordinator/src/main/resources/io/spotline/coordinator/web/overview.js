@@ -1,5 +1,7 @@
 // The top of a job's view: alerts, both targets, and the wall time and the bill by cause.
 
+const MAX_ACCOUNTING_AGE_SECONDS = 5;
+
 function createFailureAlert({ message, stage_name, operator_name, input, attempt_count, stack_trace }) {
   const fields = Object.entries({ stage: stage_name, operator: operator_name, input, attempts: attempt_count });
   return createAlert(
@@ -24,6 +26,8 @@ function createAlerts(job) {
       `${formatCountedNoun(job.rejected_record_count, "bad record")} skipped. A completed job lists them in the output that allowBadRecords names.`,
   ];
   const notices = [
+    !isJobEnded(job) && job.wall_seconds - job.accounted_wall_seconds > MAX_ACCOUNTING_AGE_SECONDS &&
+      `The compute time and the bill are as of ${formatDuration(job.accounted_wall_seconds)}. They advance when the store is writable.`,
     job.resumed_job_id &&
       `This job resumes job ${job.resumed_job_id}, and reuses ${formatCountedNoun(job.stages.filter((stage) => stage.reused).length, "stage")} ` +
         `with ${formatDuration(job.reused_compute_seconds)} of compute time.`,

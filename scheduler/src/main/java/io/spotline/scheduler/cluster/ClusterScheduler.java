@@ -19,9 +19,11 @@ import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.membership.RegistrationGrace;
+import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.policy.CopyPolicy;
 import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.report.CapacityCheck;
+import io.spotline.scheduler.report.ComputeReconciler;
 import io.spotline.scheduler.report.JobReports;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -50,6 +52,7 @@ public final class ClusterScheduler implements Scheduler {
     private final SchedulerConfig config;
     private final Outbox outbox;
     private final SchedulerComponents components;
+    private final ComputeReconciler reconciler;
 
     /** Whether the records of earlier leaders have all been delivered. */
     private boolean hasStarted;
@@ -75,6 +78,7 @@ public final class ClusterScheduler implements Scheduler {
         this.config = config;
         outbox = new Outbox(config.leaderEpoch());
         components = new SchedulerComponents(config, jobsById, outbox);
+        reconciler = new ComputeReconciler(jobsById, components.ledger, outbox);
     }
 
     @Override
@@ -156,12 +160,18 @@ public final class ClusterScheduler implements Scheduler {
 
     private void registerWorker(Registration registration) {
         startLeading();
-        WorkerState worker = components.lifecycle.addWorker(registration, config.leaderEpoch());
+        WorkerLifecycle.Arrival arrival =
+                components.lifecycle.addWorker(registration, config.leaderEpoch());
+        WorkerState worker = arrival.worker();
         hasFleetChanged = true;
         components.ledger.addWorker(worker);
         components.jvms.addWorker(worker, registration);
         components.retainedJobs.addWorker(worker, registration);
-        components.workerEvents.adoptInventory(worker, registration);
+        reconciler.adoptWorker(
+                worker,
+                arrival.previousLoss(),
+                registration,
+                () -> components.workerEvents.adoptInventory(worker, registration));
         worker.setShardUsage(registration.getShardUsage());
         components.shardAdoption.addInventories(worker, registration.getShardInventoriesList());
         components.inventories.addInventories(worker, registration.getStageInventoriesList());
@@ -236,7 +246,10 @@ public final class ClusterScheduler implements Scheduler {
                     components.retainedJobs.applyFiles(worker, event.getRetainedFiles());
             case RETAINED_UPLOAD_FINISHED ->
                     components.retainedJobs.finishUpload(worker, event.getRetainedUploadFinished());
-            case PUBLISHING_ATTEMPT_ID, SLOW_FETCH, EVENT_NOT_SET -> {}
+            case PUBLISHING_ATTEMPT_ID ->
+                    components.workerEvents.applyPublication(
+                            worker, event.getPublishingAttemptId());
+            case SLOW_FETCH, EVENT_NOT_SET -> {}
             case STORE_REACHABLE ->
                     components.health.recordStoreAccess(worker, event.getStoreReachable());
         }
@@ -309,6 +322,7 @@ public final class ClusterScheduler implements Scheduler {
             case ACCOUNTING -> {
                 if (!hasStarted) {
                     job.inheritAccounting(record.getAccounting(), record.getTimeMicros());
+                    job.writeOffs.importMicros(record.getWrittenOffMicrosByWorkerIdMap());
                 }
             }
             case HISTORY -> {
@@ -348,7 +362,7 @@ public final class ClusterScheduler implements Scheduler {
                 .forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
         components.planner.requestEvaluation();
         if (hasStarted) {
-            components.stalls.updateStallReason(job);
+            updateStall(job);
         }
     }
 
@@ -425,7 +439,7 @@ public final class ClusterScheduler implements Scheduler {
         for (JobRun job : jobsById.values()) {
             boolean hasEnoughWorkers = components.outages.hasEnoughWorkers(job);
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
-                components.stalls.updateStallReason(job);
+                updateStall(job);
             }
             if (!PartRebuilder.isRebuilding(job)) {
                 components.progress.proposeRecords(job, components.divisions::promoteRuns);
@@ -486,15 +500,20 @@ public final class ClusterScheduler implements Scheduler {
                 CapacityCheck.findFailure(job, components.fleet, nowMicros)
                         .ifPresent(failure -> components.progress.failJob(job, failure));
             }
-            components.stalls.updateStallReason(job);
+            updateStall(job);
             components.attempts.cancelUnneededAttempts(job);
             components.accountant.sampleTimeline(
                     job, scaleInterval(HOUSEKEEPING_INTERVAL_MICROS) / 1e6);
-            components.forecaster.updateForecastIfDue(job);
+            components.forecaster.updateForecastIfDue(job, components.ledger);
         }
         if (!jobsById.isEmpty() && nowMicros >= nextAccountingMicros) {
             proposeAccounting();
         }
+    }
+
+    private void updateStall(JobRun job) {
+        components.stalls.updateStallReason(job);
+        components.ledger.updateStall(job);
     }
 
     private long scaleInterval(long intervalMicros) {
@@ -532,7 +551,7 @@ public final class ClusterScheduler implements Scheduler {
                 outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
         jobsById.values().forEach(components.ledger::updateCounters);
         jobsById.values().stream()
-                .filter(job -> !job.isEnding)
+                .filter(job -> !job.isEnding || job.isCommitDecided)
                 .forEach(components.accountant::proposeAccounting);
         proposeStatistics();
     }
@@ -564,7 +583,7 @@ public final class ClusterScheduler implements Scheduler {
             return Optional.empty();
         }
         if (job.isCommitDecided) {
-            components.forecaster.updateForecastIfDue(job);
+            components.forecaster.updateForecastIfDue(job, components.ledger);
         }
         JobReport.Builder report = JobReports.createReport(job, components.ledger, nowMicros);
         // No pass updates the stall reason while a new leader waits for the workers.

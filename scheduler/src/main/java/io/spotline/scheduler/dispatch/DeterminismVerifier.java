@@ -72,7 +72,11 @@ public final class DeterminismVerifier {
                 return true;
             }
             firstRunsByTask.put(task, new FirstRun(worker, result));
-            task.stage.addRecomputedMicros(result.getPartition().getComputeMicros());
+            long micros = result.getPartition().getComputeMicros();
+            task.stage.addRecomputedMicros(micros);
+            job.counters.setVerificationSeconds(
+                    job.counters.getVerificationSeconds()
+                            + task.stage.demand.coreCount() * micros / 1e6);
             outbox.getMessage(worker).addDeletedPartitions(task.partition.createKey());
             return false;
         }

@@ -7,6 +7,8 @@ import io.spotline.protocol.message.TimelineSample;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.StageRun;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Estimates what a job would have been billed without failures and without copies. */
 public final class FailureFreeTime {
@@ -17,53 +19,96 @@ public final class FailureFreeTime {
     private static final double MAX_DELAY_PER_COPY_CPU_TIME = 2.5;
 
     private static final double MIN_SECONDS = 1e-6;
-    private static final double MIN_PRESENT_FRACTION = 1e-3;
+
+    /** A fleet size counts once the fleet has had it for this fraction of the job's time. */
+    private static final double MIN_SUSTAINED_FRACTION = 0.25;
 
     private FailureFreeTime() {}
 
     /**
      * Returns that bill as a fraction of the worker time so far. It is the slot time of the
-     * accepted work, plus the idle time that this work would have left.
+     * accepted work and of other jobs, plus the idle time that this work would have left. All terms
+     * cover the whole fleet, so the job's share of the fleet cancels out.
      */
     public static double estimateBilledFraction(
             JobRun job, double copySecondsPerByte, long nowMicros) {
         JobReport.Builder counters = job.counters;
-        double billedSeconds = counters.getBilledSlotSeconds();
-        if (billedSeconds == 0 || job.usefulMicros == 0) {
+        // An earlier release has not recorded fleet_slot_seconds.
+        double fleetSeconds =
+                Math.max(counters.getFleetSlotSeconds(), counters.getBilledSlotSeconds());
+        TimeBreakdown times = counters.getBreakdown().getTimes();
+        if (fleetSeconds == 0 || job.usefulMicros == 0 || times.getEndSeconds() == 0) {
             return 1;
         }
         // Protection takes its time evenly from busy and from idle slots.
         double speedFactor = 1 - Math.min(0.5, estimateProtectionFraction(job, copySecondsPerByte));
-        if (counters.getRevocationCount() + counters.getRebuiltPartitionCount() == 0) {
-            return speedFactor;
-        }
-        TimeBreakdown times = counters.getBreakdown().getTimes();
-        double usefulSeconds =
-                job.updateComputeSeconds(nowMicros) - counters.getRecomputedSeconds();
-        double fullFleetSeconds = billedSeconds / computePresentFraction(times);
+        double usefulSeconds = sumUsefulSeconds(job, times, nowMicros);
         // Rebuilds, discarded attempts and waits for lost inputs take their part of the idle time.
         double occupiedSeconds =
                 times.getComputingSeconds()
                         + times.getRebuildingSeconds()
                         + times.getOtherWorkSeconds()
                         + times.getLostInputSeconds();
-        double usefulSlotCount = usefulSeconds / Math.max(MIN_SECONDS, occupiedSeconds);
+        double usefulSlotCount =
+                Math.min(
+                        times.getSlotCount(),
+                        usefulSeconds / Math.max(MIN_SECONDS, occupiedSeconds));
         double transferSeconds =
                 usefulSlotCount
                         * (times.getFetchingSeconds()
                                 + times.getOutputSeconds()
                                 + times.getBarrierSeconds());
-        // A stage mostly ends in a fetch because the holder was lost, or was busy with copies.
+        // After losses, a stage mostly ends in a fetch because the holder was lost or was busy.
+        double delayedFetchSeconds =
+                Math.min(
+                        times.getTailFetchingSeconds(),
+                        times.getRebuildingSeconds()
+                                + times.getLostInputSeconds()
+                                + times.getAbsentSeconds());
+        double slotCount =
+                Math.max(1, findSustainedWorkerCount(job))
+                        * counters.getBilledSlotSeconds()
+                        / counters.getBilledWorkerSeconds();
+        // Second attempts and missing workers can take the place of idle slots, but stalls cannot.
+        double maxTailSeconds =
+                times.getSlotCount()
+                        * (times.getTailSeconds()
+                                + times.getRebuildingSeconds()
+                                + times.getDiscardedSeconds()
+                                + times.getLostInputSeconds()
+                                + Math.max(
+                                        0, times.getAbsentSeconds() - times.getStalledSeconds()));
         double tailSeconds =
                 Math.max(
-                        usefulSlotCount * (times.getTailSeconds() - times.getTailFetchingSeconds()),
-                        sumTailSeconds(
-                                job,
-                                fullFleetSeconds / job.getElapsedSeconds(nowMicros),
-                                speedFactor,
-                                nowMicros));
-        double failureFreeSeconds = speedFactor * (usefulSeconds + transferSeconds + tailSeconds);
-        return Math.min(fullFleetSeconds, failureFreeSeconds) / billedSeconds;
+                        usefulSlotCount * (times.getTailSeconds() - delayedFetchSeconds),
+                        Math.min(
+                                maxTailSeconds,
+                                sumTailSeconds(job, slotCount, speedFactor, nowMicros)));
+        double maxSeconds = Math.max(fleetSeconds, slotCount * times.getEndSeconds());
+        return speedFactor
+                * Math.min(maxSeconds, usefulSeconds + transferSeconds + tailSeconds)
+                / fleetSeconds;
+    }
+
+    /**
+     * Returns the slot time of the attempts of all jobs, less what faults have added to this one.
+     */
+    private static double sumUsefulSeconds(JobRun job, TimeBreakdown times, long nowMicros) {
+        // Only the leader sees the latency of messages, and only workers the time without a leader.
+        double attemptSeconds =
+                Math.max(
+                        job.updateComputeSeconds(nowMicros),
+                        times.getSlotCount()
+                                * (times.getComputingSeconds() + times.getRebuildingSeconds()));
+        double stalledReadSeconds =
+                Math.min(
+                        times.getSlotCount() * times.getStalledComputingSeconds(),
+                        (job.usefulMicros - job.computeUsefulCpuMicros()) / 1e6);
+        return attemptSeconds
+                - job.counters.getRecomputedSeconds()
+                + job.counters.getVerificationSeconds()
+                - stalledReadSeconds
+                + times.getSlotCount() * times.getOtherWorkSeconds();
     }
 
     /**
@@ -95,13 +140,6 @@ public final class FailureFreeTime {
                 (1 - computingFraction) * protectionBytes / (protectionBytes + ownBytes));
     }
 
-    /** Returns the fraction of the fleet's slots that was not missing because of revocations. */
-    private static double computePresentFraction(TimeBreakdown times) {
-        double absentFraction =
-                times.getAbsentSeconds() / Math.max(MIN_SECONDS, times.getEndSeconds());
-        return Math.max(MIN_PRESENT_FRACTION, 1 - absentFraction);
-    }
-
     /**
      * Returns the slot time that the stages' undivided tasks leave idle. The measured tails can be
      * shorter, because second attempts and missing workers take the place of idle slots.
@@ -119,7 +157,7 @@ public final class FailureFreeTime {
                     Math.max(MIN_SECONDS, (endMicros - stage.progress.startMicros) / 1e6);
             double workSeconds = stage.results.computeMicros / 1e6 / slotCount;
             double tailSeconds =
-                    estimateTailSeconds(stage, workSeconds, durationSeconds)
+                    estimateTailSeconds(stage, workSeconds)
                             * attributedSeconds[index]
                             / durationSeconds;
             sumSeconds +=
@@ -133,16 +171,42 @@ public final class FailureFreeTime {
     }
 
     /** {@code workSeconds} is the time that the stage would take with every slot busy. */
-    private static double estimateTailSeconds(
-            StageRun stage, double workSeconds, double durationSeconds) {
-        double meanTaskSeconds = stage.results.getMeanTaskMicros() / 1e6;
-        if (stage.plan.getDivision() == DivisionKind.DIVISION_KIND_NONE) {
-            return Math.max(
-                    TAIL_TASK_FRACTION * meanTaskSeconds,
-                    stage.results.maxTaskMicros / 1e6 - workSeconds);
+    private static double estimateTailSeconds(StageRun stage, double workSeconds) {
+        if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_NONE) {
+            // Idle slots would have taken parts of the tasks.
+            return 0;
         }
-        // A stage that was shorter than its mean task has been divided.
-        return durationSeconds < meanTaskSeconds ? 0 : meanTaskSeconds - workSeconds;
+        return Math.max(
+                TAIL_TASK_FRACTION * stage.results.getMeanTaskMicros() / 1e6,
+                stage.results.maxTaskMicros / 1e6 - workSeconds);
+    }
+
+    /**
+     * Returns the size of the fleet that a run without failures would have had: the initial size,
+     * or a larger one that lasted. Replacements that run beside the revoked workers do not count.
+     */
+    private static int findSustainedWorkerCount(JobRun job) {
+        List<TimelineSample> samples = job.history.getTimelineList();
+        if (samples.isEmpty()) {
+            return 0;
+        }
+        NavigableMap<Integer, Double> secondsByWorkerCount = new TreeMap<>();
+        for (int index = 1; index < samples.size(); index++) {
+            TimelineSample previous = samples.get(index - 1);
+            secondsByWorkerCount.merge(
+                    previous.getWorkerCount(),
+                    samples.get(index).getTimeSeconds() - previous.getTimeSeconds(),
+                    Double::sum);
+        }
+        int initialCount = samples.getFirst().getWorkerCount();
+        double seconds = 0;
+        for (var entry : secondsByWorkerCount.tailMap(initialCount, false).reversed().entrySet()) {
+            seconds += entry.getValue();
+            if (seconds >= MIN_SUSTAINED_FRACTION * samples.getLast().getTimeSeconds()) {
+                return entry.getKey();
+            }
+        }
+        return initialCount;
     }
 
     public static int findPeakWorkerCount(JobRun job) {

@@ -40,6 +40,7 @@ final class JobAccount {
 
     private int expectedSlotCount;
     private boolean isObserved;
+    private boolean isStalled;
     private Usage reading = Usage.ZERO;
     private long readingMicros;
 
@@ -108,12 +109,26 @@ final class JobAccount {
         readingMicros = nowMicros;
     }
 
+    void updateStall(long nowMicros) {
+        if (isStalled == job.stallReason.isEmpty()) {
+            updateTimes(nowMicros);
+            isStalled = !isStalled;
+        }
+    }
+
     private void addUsage(Usage usage, double seconds) {
         long computingCount = attemptCounts.getValue(Phase.COMPUTING);
         times.addObservedSeconds(seconds);
         times.addSeconds(Cause.COMPUTING, (computingCount - rebuildingCount) * seconds);
         times.addSeconds(Cause.REBUILDING, rebuildingCount * seconds);
         times.addSeconds(Cause.OTHER_WORK, usage.computing() / 1e6 - computingCount * seconds);
+        if (isStalled) {
+            times.addSeconds(Cause.STALLED_COMPUTING, (computingCount - rebuildingCount) * seconds);
+            times.addSeconds(
+                    Cause.STALLED,
+                    (usage.fetching() + usage.output() + usage.lostInput() + usage.idle()) / 1e6);
+            return;
+        }
         times.addSeconds(Cause.FETCHING, usage.fetching() / 1e6);
         times.addSeconds(Cause.OUTPUT, usage.output() / 1e6);
         times.addSeconds(Cause.LOST_INPUT, usage.lostInput() / 1e6);
@@ -153,6 +168,16 @@ final class JobAccount {
         StageAccount account = findStage(stage);
         if (account != null) {
             account.recordEnd(record, discardedMicros);
+        }
+    }
+
+    /** Takes back discarded time of attempts that a returning worker has continued. */
+    void retractDiscardedMicros(long micros) {
+        times.addSeconds(
+                Cause.DISCARDED, -Math.min(micros / 1e6, times.getSeconds(Cause.DISCARDED)));
+        long remainingMicros = micros;
+        for (StageAccount account : accountsByStage.values()) {
+            remainingMicros -= account.retractDiscardedMicros(remainingMicros);
         }
     }
 

@@ -13,9 +13,12 @@ final class SlotTimes {
         OUTPUT,
         LOST_INPUT,
         TAIL,
+        STALLED,
         BARRIER,
         /** A part of {@link #COMPUTING}. */
         DISCARDED,
+        /** A part of {@link #COMPUTING}. */
+        STALLED_COMPUTING,
         /** A part of {@link #TAIL}. */
         TAIL_FETCHING
     }
@@ -55,6 +58,8 @@ final class SlotTimes {
         addSeconds(Cause.OUTPUT, slotCount * report.getOutputSeconds());
         addSeconds(Cause.LOST_INPUT, slotCount * report.getLostInputSeconds());
         addSeconds(Cause.TAIL, slotCount * report.getTailSeconds());
+        addSeconds(Cause.STALLED, slotCount * report.getStalledSeconds());
+        addSeconds(Cause.STALLED_COMPUTING, slotCount * report.getStalledComputingSeconds());
         addSeconds(Cause.BARRIER, slotCount * report.getBarrierSeconds());
         addSeconds(Cause.DISCARDED, slotCount * report.getDiscardedSeconds());
         addSeconds(Cause.TAIL_FETCHING, slotCount * report.getTailFetchingSeconds());
@@ -83,6 +88,8 @@ final class SlotTimes {
                 .setOutputSeconds(divideSeconds(Cause.OUTPUT, slotCount))
                 .setLostInputSeconds(divideSeconds(Cause.LOST_INPUT, slotCount))
                 .setTailSeconds(divideSeconds(Cause.TAIL, slotCount))
+                .setStalledSeconds(divideSeconds(Cause.STALLED, slotCount))
+                .setStalledComputingSeconds(divideSeconds(Cause.STALLED_COMPUTING, slotCount))
                 .setBarrierSeconds(divideSeconds(Cause.BARRIER, slotCount))
                 .setDiscardedSeconds(divideSeconds(Cause.DISCARDED, slotCount))
                 .setTailFetchingSeconds(divideSeconds(Cause.TAIL_FETCHING, slotCount))

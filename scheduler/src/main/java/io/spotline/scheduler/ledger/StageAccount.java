@@ -87,6 +87,13 @@ final class StageAccount {
         }
     }
 
+    /** Returns the part of {@code maxMicros} that this stage had discarded. */
+    long retractDiscardedMicros(long maxMicros) {
+        long micros = Math.min(maxMicros, discardedMicros);
+        discardedMicros -= micros;
+        return micros;
+    }
+
     StageBreakdown.Builder createReport(SlotTimes jobTimes, int slotCount, long nowMicros) {
         addComputingCount(0, nowMicros);
         SlotTimes times = new SlotTimes().addMultiple(jobTimes, 1).addMultiple(baseline, -1);

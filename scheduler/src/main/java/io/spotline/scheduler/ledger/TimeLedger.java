@@ -95,6 +95,16 @@ public final class TimeLedger {
         accountsByJob.remove(job);
     }
 
+    /** Call after the stall reason of {@code job} has been updated. */
+    public void updateStall(JobRun job) {
+        Objects.requireNonNull(accountsByJob.get(job)).updateStall(outbox.getNowMicros());
+    }
+
+    /** Call when {@code micros} of slot time that counted as lost have turned out to be used. */
+    public void retractDiscardedMicros(JobRun job, long micros) {
+        Objects.requireNonNull(accountsByJob.get(job)).retractDiscardedMicros(micros);
+    }
+
     /** Call after {@code stage} has been resolved or completed. */
     public void updateStage(StageRun stage) {
         JobAccount account = accountsByJob.get(stage.job);

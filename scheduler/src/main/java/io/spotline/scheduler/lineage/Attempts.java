@@ -70,6 +70,7 @@ public final class Attempts {
                         .setKey(task.partition.createKey())
                         .setLayout(stage.layout)
                         .setIsolated(attempt.isIsolated)
+                        .setIsRebuild(task.partition.hasResult)
                         .setJobPriority(stage.job.getPriority())
                         .addAllInputs(stage.inputEdges.computeRanges(task))
                         .setPriority((stage.isCompleted() ? REBUILD_PRIORITY : 0) - stage.depth);
@@ -123,6 +124,9 @@ public final class Attempts {
         attempt.hasStarted = report.getInputsFetched();
         attempt.progressMicros -= report.getSlotMicros();
         attempt.startMicros = attempt.progressMicros;
+        if (report.getIsPublishing() || report.getSlotMicros() == 0) {
+            attempt.slotEndMicros = outbox.getNowMicros();
+        }
         ledger.updatePhase(attempt);
         if (report.getAwaitsPieces()) {
             markAwaitingPieces(attempt);
@@ -163,6 +167,7 @@ public final class Attempts {
     public void markStarted(Attempt attempt) {
         markFetched(attempt);
         attempt.hasStarted = true;
+        attempt.slotEndMicros = Long.MAX_VALUE;
         attempt.startMicros = outbox.getNowMicros();
         ledger.updatePhase(attempt);
         attempt.progressMicros = outbox.getNowMicros();
@@ -258,15 +263,22 @@ public final class Attempts {
 
     /** Ends an attempt without a result, and counts its slot time as recomputed. */
     public void cancelAttempt(Attempt attempt) {
-        attempt.task.stage.addRecomputedMicros(attempt.getSlotMicros(outbox.getNowMicros()));
+        StageRun stage = attempt.task.stage;
+        long slotMicros = attempt.getSlotMicros(outbox.getNowMicros());
         if (attempt.worker.isRegistered) {
-            withdrawLease(outbox.getMessage(attempt.worker), attempt.id);
+            cancelLease(attempt.worker, attempt.id, stage, slotMicros);
+        } else {
+            stage.addRecomputedMicros(slotMicros);
+            stage.job.writeOffs.addMicros(attempt.worker.id, stage.demand.coreCount() * slotMicros);
         }
         removeAttempt(attempt);
     }
 
-    /** A worker applies a message's cancellations before its leases, so it must not get both. */
-    private static void withdrawLease(LeaderMessage.Builder message, long attemptId) {
+    /** Counts {@code slotMicros} as recomputed, until {@code worker} reports the attempt's end. */
+    public void cancelLease(WorkerState worker, long attemptId, StageRun stage, long slotMicros) {
+        stage.addRecomputedMicros(slotMicros);
+        LeaderMessage.Builder message = outbox.getMessage(worker);
+        // A worker applies a message's cancellations before its leases, so it must not get both.
         for (int index = 0; index < message.getTasksCount(); index++) {
             if (message.getTasks(index).getAttemptId() == attemptId) {
                 message.removeTasks(index);
@@ -274,6 +286,8 @@ public final class Attempts {
             }
         }
         message.addCancelledAttemptIds(attemptId);
+        stage.job.cancelledAttemptsById.put(
+                attemptId, new JobRun.CancelledAttempt(stage, slotMicros));
     }
 
     /** Makes the task demand its inputs again, so that a duplicate can read them. */

@@ -35,6 +35,7 @@ import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what workers report about their tasks and transfers. */
@@ -134,13 +135,15 @@ public final class WorkerEvents {
         for (RunningTask task : registration.getTasksList()) {
             Partition partition = findPartition(task.getKey());
             // The extracts that an attempt may be fetching are not adopted.
-            if (partition == null
-                    || partition.isAvailable()
+            if (partition == null) {
+                outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
+            } else if (partition.isAvailable()
                     || partition.isRestorable()
                     || task.getPublishesRuns() != partition.task.publishesRuns()
                     || (task.hasRange()
                             && (!task.getInputsFetched() || partition.task.isIndivisible))) {
-                outbox.getMessage(worker).addCancelledAttemptIds(task.getAttemptId());
+                attempts.cancelLease(
+                        worker, task.getAttemptId(), partition.stage, task.getSlotMicros());
             } else {
                 if (task.hasRange()) {
                     divisions.divideTask(partition.task);
@@ -180,6 +183,21 @@ public final class WorkerEvents {
         if (attempt != null) {
             attempt.activityMicros = outbox.getNowMicros();
         }
+    }
+
+    public void applyPublication(WorkerState worker, long attemptId) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null) {
+            attempt.slotEndMicros = Math.min(attempt.slotEndMicros, outbox.getNowMicros());
+        }
+    }
+
+    private JobRun.@Nullable CancelledAttempt removeCancelledAttempt(long attemptId) {
+        return jobsById.values().stream()
+                .map(job -> job.cancelledAttemptsById.remove(attemptId))
+                .filter(Objects::nonNull)
+                .findAny()
+                .orElse(null);
     }
 
     public void applySplit(WorkerState worker, AttemptSplit split) {
@@ -268,6 +286,14 @@ public final class WorkerEvents {
             }
         }
         // The result of an attempt that has just been cancelled is accepted too.
+        JobRun.CancelledAttempt cancelled =
+                stage.job.cancelledAttemptsById.remove(result.getAttemptId());
+        if (cancelled != null && !worker.isUnreachable()) {
+            // Its true time replaces the estimate. A first result is counted when it is accepted.
+            stage.addRecomputedMicros(
+                    (partition.hasResult ? result.getPartition().getComputeMicros() : 0)
+                            - cancelled.slotMicros());
+        }
         if (partition.hasResult && !partition.isAvailable() && !worker.isUnreachable()) {
             stage.counters.recordRebuild();
             stage.job.counters.setRebuiltPartitionCount(
@@ -287,6 +313,13 @@ public final class WorkerEvents {
     public void applyFailure(WorkerState worker, TaskFailed result) {
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
         if (attempt == null) {
+            JobRun.CancelledAttempt cancelled = removeCancelledAttempt(result.getAttemptId());
+            if (cancelled != null) {
+                cancelled
+                        .stage()
+                        .addRecomputedMicros(
+                                Math.max(0, result.getComputeMicros() - cancelled.slotMicros()));
+            }
             return;
         }
         attempts.removeAttempt(attempt);

@@ -29,6 +29,7 @@ import io.spotline.scheduler.transfer.Replicator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Joins, notices and losses of workers, and the effects of their quarantines. */
 public final class WorkerLifecycle implements HealthMonitor.Listener {
@@ -90,7 +91,10 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         this.outbox = outbox;
     }
 
-    public WorkerState addWorker(Registration registration, long leaderEpoch) {
+    /** {@code previousLoss} is null unless the worker had been written off. */
+    public record Arrival(WorkerState worker, @Nullable WorkerLoss previousLoss) {}
+
+    public Arrival addWorker(Registration registration, long leaderEpoch) {
         long workerId = registration.getPeer().getWorkerId();
         // A crash is no revocation, so the crashed process counts as this one.
         long previousId =
@@ -132,7 +136,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         if (registration.hasNotice()) {
             startDrain(worker, registration.getNotice());
         }
-        return worker;
+        return new Arrival(worker, loss);
     }
 
     public void removeWorker(WorkerState worker) {

@@ -63,7 +63,8 @@ public final class CheckpointPolicy {
                         .toList();
         switch (job.policy) {
             case LINEAGE -> {}
-            case CHECKPOINT_ALL -> unsavedStages.forEach(transfers::startCheckpoint);
+            case CHECKPOINT_ALL ->
+                    unsavedStages.forEach(stage -> startFixedCheckpoint(stage, model));
             case YOUNG_DALY -> chooseFleetWideCheckpoint(job, unsavedStages, model);
             case ADAPTIVE, ADAPTIVE_DIRECT, ADAPTIVE_GRID, CHECKPOINT_ONLY, COPIES_2, COPIES_3 ->
                     chooseAdaptiveCheckpoint(job, unsavedStages, model);
@@ -232,6 +233,17 @@ public final class CheckpointPolicy {
     private static double estimateStoreSeconds(StageRun stage, CostModel model) {
         return model.estimateStoreSeconds(
                 (double) (stage.results.storedBytes - stage.checkpoint.uploadedBytes));
+    }
+
+    private void startFixedCheckpoint(StageRun stage, CostModel model) {
+        stage.job.addDecision(
+                model.describeDecision(stage, "checkpoint")
+                        .setDescription(
+                                "save a checkpoint of "
+                                        + stage
+                                        + ", because the policy saves every stage")
+                        .build());
+        transfers.startCheckpoint(stage);
     }
 
     private void startCheckpoint(Candidate candidate, CostModel model) {

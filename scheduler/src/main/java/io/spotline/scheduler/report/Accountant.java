@@ -80,7 +80,12 @@ public final class Accountant {
     private static FleetMeter.Charge computeRate(WorkerState worker, PriceChanged record) {
         double dollars = record.getPrice() * record.getOnDemandDollarsPerHour() / HOUR_SECONDS;
         return new FleetMeter.Charge(
-                1, worker.slotCount, record.getPrice(), dollars, dollars > 0 ? 1 : 0);
+                1,
+                worker.slotCount,
+                record.getPrice(),
+                dollars,
+                dollars > 0 ? 1 : 0,
+                worker.slotCount);
     }
 
     private double getCrossZoneDollarsPerByte(WorkerState worker) {
@@ -164,7 +169,8 @@ public final class Accountant {
         long nowMicros = outbox.getNowMicros();
         if (nowMicros > billedMicros) {
             if (!jobs.isEmpty()) {
-                meter.addCharge(fleetRate, (nowMicros - billedMicros) / 1e6 / jobs.size());
+                meter.addCharge(
+                        fleetRate.computeShare(jobs.size()), (nowMicros - billedMicros) / 1e6);
             }
             billedMicros = nowMicros;
         }
@@ -173,7 +179,8 @@ public final class Accountant {
     /** Bills the time between the submission of a job and the commit of its record. */
     public void billSubmission(JobRun job) {
         job.startBilling(meter);
-        job.addCharge(fleetRate, job.getElapsedSeconds(outbox.getNowMicros()) / jobs.size());
+        job.addCharge(
+                fleetRate.computeShare(jobs.size()), job.getElapsedSeconds(outbox.getNowMicros()));
     }
 
     /**
@@ -193,7 +200,8 @@ public final class Accountant {
                 long micros = period.endMicros() - Math.max(startMicros, period.startMicros());
                 if (micros > 0) {
                     job.addCharge(
-                            computeRate(worker, period.price()), micros / 1e6 / period.jobCount());
+                            computeRate(worker, period.price()).computeShare(period.jobCount()),
+                            micros / 1e6);
                 }
             }
         }
@@ -227,7 +235,11 @@ public final class Accountant {
                         .setRestoredTaskCount(stage.counters.restoredCount);
             }
         }
-        outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setAccounting(summary));
+        outbox.proposeRecord(
+                job.id,
+                MetadataRecord.newBuilder()
+                        .setAccounting(summary)
+                        .putAllWrittenOffMicrosByWorkerId(job.writeOffs.getMicrosByWorkerId()));
         if (job.unproposedHistory.getDecisionsCount() + job.unproposedHistory.getTimelineCount()
                 > 0) {
             outbox.proposeRecord(

@@ -10,6 +10,7 @@ import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.FailureFreeTime;
 import io.spotline.scheduler.estimate.RemainingTime;
+import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -68,7 +69,8 @@ public final class Forecaster {
         }
     }
 
-    public void updateForecastIfDue(JobRun job) {
+    /** Takes the current breakdown of {@code job} from {@code ledger}. */
+    public void updateForecastIfDue(JobRun job, TimeLedger ledger) {
         double elapsedSeconds = job.getElapsedSeconds(outbox.getNowMicros());
         if (elapsedSeconds >= job.nextForecastSeconds || job.isCommitDecided) {
             double minIntervalSeconds =
@@ -78,6 +80,7 @@ public final class Forecaster {
             job.nextForecastSeconds =
                     elapsedSeconds
                             + Math.max(minIntervalSeconds, INTERVAL_FRACTION * elapsedSeconds);
+            ledger.updateCounters(job);
             updateForecast(job, elapsedSeconds);
         }
     }

@@ -54,6 +54,11 @@ public final class Attempt {
     /** The slot time before {@link #progressMicros} that no stored piece accounts for. */
     public long earlierSlotMicros;
 
+    /**
+     * When the attempt ceased to hold a slot, as for an upload; the maximum while it may hold one.
+     */
+    public long slotEndMicros = Long.MAX_VALUE;
+
     public boolean wasDuplicated;
 
     /** Whether the task no longer counts on this attempt to finish. */
@@ -129,6 +134,9 @@ public final class Attempt {
     }
 
     public long getSlotMicros(long nowMicros) {
-        return earlierSlotMicros + (hasStarted && !isBlocked ? nowMicros - progressMicros : 0);
+        return earlierSlotMicros
+                + (hasStarted && !isBlocked
+                        ? Math.max(0, Math.min(nowMicros, slotEndMicros) - progressMicros)
+                        : 0);
     }
 }

@@ -8,6 +8,7 @@ public final class FleetMeter {
     /**
      * What workers cost for a period, or per second.
      *
+     * @param fleetSlotSeconds {@code slotSeconds} before the division among the jobs
      * @param pricedWorkerSeconds the part of {@code workerSeconds} that {@code dollars} covers
      */
     public record Charge(
@@ -15,8 +16,9 @@ public final class FleetMeter {
             double slotSeconds,
             double priceWeightedSeconds,
             double dollars,
-            double pricedWorkerSeconds) {
-        public static final Charge ZERO = new Charge(0, 0, 0, 0, 0);
+            double pricedWorkerSeconds,
+            double fleetSlotSeconds) {
+        public static final Charge ZERO = new Charge(0, 0, 0, 0, 0, 0);
 
         /** Returns this charge plus {@code factor} times {@code other}. */
         public Charge addScaled(Charge other, double factor) {
@@ -25,7 +27,19 @@ public final class FleetMeter {
                     slotSeconds + factor * other.slotSeconds,
                     priceWeightedSeconds + factor * other.priceWeightedSeconds,
                     dollars + factor * other.dollars,
-                    pricedWorkerSeconds + factor * other.pricedWorkerSeconds);
+                    pricedWorkerSeconds + factor * other.pricedWorkerSeconds,
+                    fleetSlotSeconds + factor * other.fleetSlotSeconds);
+        }
+
+        /** Returns what each of {@code jobCount} concurrent jobs pays of this charge. */
+        public Charge computeShare(int jobCount) {
+            return new Charge(
+                    workerSeconds / jobCount,
+                    slotSeconds / jobCount,
+                    priceWeightedSeconds / jobCount,
+                    dollars / jobCount,
+                    pricedWorkerSeconds / jobCount,
+                    fleetSlotSeconds);
         }
     }
 

@@ -94,6 +94,13 @@ public final class JobRun {
     /** The highest compute time that this or an earlier leader has reported. */
     private double reportedComputeSeconds;
 
+    public final WriteOffs writeOffs = new WriteOffs();
+
+    /** The slot time that is counted for each cancelled attempt, until its end is reported. */
+    public final Map<Long, CancelledAttempt> cancelledAttemptsById = new LinkedHashMap<>();
+
+    public record CancelledAttempt(StageRun stage, long slotMicros) {}
+
     /** The slot time of the stored pieces of unfinished tasks. */
     private long pieceMicros;
 
@@ -277,6 +284,8 @@ public final class JobRun {
                         counters.getBilledWorkerSeconds() + factor * charge.workerSeconds())
                 .setBilledSlotSeconds(
                         counters.getBilledSlotSeconds() + factor * charge.slotSeconds())
+                .setFleetSlotSeconds(
+                        counters.getFleetSlotSeconds() + factor * charge.fleetSlotSeconds())
                 .setPriceWeightedWorkerSeconds(
                         counters.getPriceWeightedWorkerSeconds()
                                 + factor * charge.priceWeightedSeconds());
@@ -293,7 +302,7 @@ public final class JobRun {
     }
 
     public void addRecomputedMicros(long micros) {
-        counters.setRecomputedSeconds(counters.getRecomputedSeconds() + micros / 1e6);
+        counters.setRecomputedSeconds(Math.max(0, counters.getRecomputedSeconds() + micros / 1e6));
     }
 
     /** Returns the slot time of all attempts, the running ones included. It never decreases. */
@@ -305,16 +314,21 @@ public final class JobRun {
 
     /** Counts as recomputed what an earlier leader has reported, but no worker holds any more. */
     public void recordLostCompute(long nowMicros) {
-        addRecomputedMicros(
+        long micros =
                 (long)
                         (1e6
                                 * Math.max(
                                         0,
                                         reportedComputeSeconds
-                                                - sumKnownComputeSeconds(nowMicros))));
+                                                - sumKnownComputeSeconds(nowMicros)));
+        addRecomputedMicros(micros);
+        writeOffs.addMicros(WriteOffs.UNKNOWN_WORKER_ID, micros);
     }
 
-    private double sumKnownComputeSeconds(long nowMicros) {
+    /**
+     * Unlike {@link #updateComputeSeconds}, the sum falls when a true time replaces an estimate.
+     */
+    public double sumKnownComputeSeconds(long nowMicros) {
         long micros = usefulMicros + pieceMicros - reuse.computeMicros;
         for (StageRun stage : runningStages) {
             for (Attempt attempt : stage.attempts) {

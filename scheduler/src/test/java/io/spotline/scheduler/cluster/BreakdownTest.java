@@ -54,6 +54,7 @@ class BreakdownTest {
                                 + times.getLostInputSeconds()
                                 + times.getTailSeconds()
                                 + times.getBarrierSeconds()
+                                + times.getStalledSeconds()
                                 + times.getAbsentSeconds()
                                 + times.getLeaderChangeSeconds())
                 .isCloseTo(times.getEndSeconds() - times.getStartSeconds(), within(1e-3));
@@ -209,5 +210,16 @@ class BreakdownTest {
                 .filteredOn(MetadataRecord::hasAccounting)
                 .isNotEmpty()
                 .allMatch(record -> record.getSerializedSize() < 2000);
+    }
+
+    @Test
+    void attributesAWaitForWorkersToTheStall() {
+        cluster.minWorkerCount = 100;
+        submitChain(2, 2);
+        cluster.advanceTime(20_000_000);
+
+        TimeBreakdown times = cluster.createReport().getBreakdown().getTimes();
+        assertThat(times.getStalledSeconds()).isCloseTo(20, within(0.1));
+        assertThat(times.getBarrierSeconds()).isLessThan(0.1);
     }
 }

@@ -95,6 +95,7 @@ public final class CommandDispatcher {
         Inventories.addPartitions(registration, partitions, completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
         jobsById.values().forEach(job -> job.getOutOfMemoryReports().describeTasks(registration));
+        jobsById.values().forEach(job -> job.getEndedAttempts().describeAttempts(registration));
     }
 
     /** Reports the end of the failed attempts that {@link #describeState} has listed. */

@@ -141,7 +141,11 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                         .setAttemptId(spec.getAttemptId())
                         .setKey(spec.getKey())
                         .setInputsFetched(areInputsFetched)
-                        .setSlotMicros(slotStartNanos == 0 ? 0 : measureSlotMicros())
+                        .setSlotMicros(
+                                phase == Phase.UPLOADING || slotStartNanos == 0
+                                        ? computeMicros
+                                        : measureSlotMicros())
+                        .setIsPublishing(phase == Phase.UPLOADING)
                         .setAwaitsPieces(isAwaitingPieces)
                         .setPublishesRuns(spec.getPublishesRuns());
         if (pieces != null && !pieces.getOpenRange().equals(Positions.WHOLE_TASK)) {
@@ -587,6 +591,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         if (event.getTaskFailed().getOutOfMemory()) {
             job.getOutOfMemoryReports().addFailure(describeTask(), event.build());
         }
+        job.getEndedAttempts().addAttempt(spec, event.build());
         phase = Phase.FINISHED;
         releaseInputs();
         services.logs().closeLog(log, event.hasTaskFailed() && !cancellation.isCancelled());

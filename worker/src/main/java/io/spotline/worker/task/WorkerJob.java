@@ -46,6 +46,7 @@ final class WorkerJob {
 
     private final TaskServices services;
     private final OutOfMemoryReports outOfMemoryReports = new OutOfMemoryReports();
+    private final EndedAttempts endedAttempts = new EndedAttempts();
     private volatile JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
@@ -136,6 +137,10 @@ final class WorkerJob {
                             .setByteCount(byteCount);
             services.events().reportEvent(WorkerEvent.newBuilder().setSourceRead(read));
         }
+    }
+
+    EndedAttempts getEndedAttempts() {
+        return endedAttempts;
     }
 
     OutOfMemoryReports getOutOfMemoryReports() {

@@ -1,0 +1,45 @@
+package io.spotline.scheduler.state;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** The slot time of one job that counts as recomputed because its workers were lost, by worker. */
+public final class WriteOffs {
+    /** Stands for the workers that did not register with a new leader in time. */
+    static final long UNKNOWN_WORKER_ID = 0;
+
+    /** Bounds the job's accounting record. The oldest entry is dropped. */
+    private static final int MAX_WORKER_COUNT = 100;
+
+    private final SequencedMap<Long, Long> microsByWorkerId = new LinkedHashMap<>();
+
+    public void addMicros(long workerId, long micros) {
+        if (micros > 0) {
+            microsByWorkerId.merge(workerId, micros, Long::sum);
+        }
+        if (microsByWorkerId.size() > MAX_WORKER_COUNT) {
+            microsByWorkerId.pollFirstEntry();
+        }
+    }
+
+    /** Returns how much of the {@code adoptedMicros} of a returning worker had been written off. */
+    public long takeMicros(long workerId, long adoptedMicros) {
+        Long ownMicros = microsByWorkerId.remove(workerId);
+        if (ownMicros != null) {
+            return Math.min(ownMicros, adoptedMicros);
+        }
+        long micros = Math.min(microsByWorkerId.getOrDefault(UNKNOWN_WORKER_ID, 0L), adoptedMicros);
+        microsByWorkerId.computeIfPresent(UNKNOWN_WORKER_ID, (_, total) -> total - micros);
+        return micros;
+    }
+
+    public Map<Long, Long> getMicrosByWorkerId() {
+        return microsByWorkerId;
+    }
+
+    public void importMicros(Map<Long, Long> recordedMicrosByWorkerId) {
+        microsByWorkerId.clear();
+        microsByWorkerId.putAll(recordedMicrosByWorkerId);
+    }
+}

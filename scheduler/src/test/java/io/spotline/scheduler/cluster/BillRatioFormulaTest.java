@@ -1,0 +1,162 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each task takes 10 s, and each worker has one slot and the price 1. */
+class BillRatioFormulaTest {
+    private static final long TASK_MICROS = 10_000_000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @Test
+    void includesAWaitForWorkers() {
+        cluster.minWorkerCount = 2;
+        cluster.addWorker(1, 1);
+        submitChain(2);
+        advanceTime(4 * TASK_MICROS);
+        cluster.addWorker(2, 1);
+
+        assertFinalRatio(2);
+    }
+
+    @Test
+    void includesTimeWithoutALeader() {
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        cluster.commitsRecords = false;
+        advanceTime(2 * TASK_MICROS);
+        cluster.commitsRecords = true;
+        cluster.replaceLeader();
+        cluster.addWorker(1, 1, 2 * TASK_MICROS);
+
+        assertFinalRatio(2);
+    }
+
+    @Test
+    void addsNoTailForDivisibleTasksThatRanWholeOnAShrunkenFleet() {
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        for (int workerId = 1; workerId <= 4; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+        submitChain(1);
+        advanceTime(100_000);
+        long busyWorkerId = cluster.leases.getFirst().workerId();
+        for (int workerId = 1; workerId <= 4; workerId++) {
+            if (workerId != busyWorkerId) {
+                cluster.removeWorker(workerId);
+            }
+        }
+
+        assertFinalRatio(1);
+    }
+
+    @Test
+    void countsVerificationAsPartOfTheFailureFreeRun() {
+        cluster.verifiesDeterminism = true;
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        replaceWorker();
+
+        assertFinalRatio(1);
+    }
+
+    @Test
+    void countsAWaitBehindAnotherJobAsPartOfTheFailureFreeRun() {
+        cluster.addWorker(1, 1);
+        cluster.priority = 1;
+        cluster.submitChain(8, 4, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.priority = 0;
+        submitChain(1);
+        replaceWorker();
+
+        assertFinalRatio(1);
+    }
+
+    @Test
+    void ignoresAReplacementThatRunsBesideTheRevokedWorker() {
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        cluster.submitChain(8, 9, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        advanceTime(100_000);
+        cluster.addWorker(2, 1);
+        advanceTime(100_000);
+        cluster.removeWorker(1);
+
+        assertFinalRatio(1);
+    }
+
+    @Test
+    void keepsThePriceOfTheRemainingWorkWithoutWorkers() {
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        runLease();
+
+        cluster.removeWorker(1);
+        advanceTime(TASK_MICROS);
+
+        assertThat(cluster.createReport().getForecast().getBillRatio()).isGreaterThan(0.97);
+    }
+
+    private void submitChain(int taskCount) {
+        cluster.submitChain(2, taskCount, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+    }
+
+    private void replaceWorker() {
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+    }
+
+    private void advanceTime(long micros) {
+        for (int step = 0; step < 10; step++) {
+            cluster.advanceTime(micros / 10);
+        }
+    }
+
+    /** Runs the oldest lease of each worker. */
+    private void runLease() {
+        List<ScriptedCluster.Lease> leases =
+                cluster.leases.stream()
+                        .map(ScriptedCluster.Lease::workerId)
+                        .distinct()
+                        .flatMap(
+                                id ->
+                                        cluster.leases.stream()
+                                                .filter(lease -> lease.workerId() == id)
+                                                .limit(1))
+                        .toList();
+        assertThat(leases).isNotEmpty();
+        leases.forEach(cluster::startTask);
+        advanceTime(TASK_MICROS);
+        for (ScriptedCluster.Lease lease : leases) {
+            cluster.leases.remove(lease);
+            WorkerEvent.Builder event = WorkerEvent.newBuilder();
+            event.getTaskSucceededBuilder()
+                    .setAttemptId(lease.task().getAttemptId())
+                    .getPartitionBuilder()
+                    .setKey(lease.task().getKey())
+                    .setComputeMicros(TASK_MICROS)
+                    .setObjectId(lease.task().getAttemptId());
+            cluster.reportEvent(lease.workerId(), event);
+        }
+    }
+
+    private void assertFinalRatio(double expectedRatio) {
+        while (cluster.records.stream()
+                .noneMatch(
+                        record ->
+                                record.hasCommitDecided()
+                                        && record.getJobId() == ScriptedCluster.JOB_ID)) {
+            runLease();
+        }
+        assertThat(cluster.createReport().getForecast().getBillRatio())
+                .isCloseTo(expectedRatio, withinPercentage(3));
+    }
+}

@@ -1,0 +1,185 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.spotline.protocol.message.EndedAttempt;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The only task of a job's first stage has run for 20 s on worker 1. */
+class ComputeAccountingTest {
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private TaskSpec task = TaskSpec.getDefaultInstance();
+
+    @BeforeEach
+    void startTask() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        task = cluster.leases.getFirst().task();
+        cluster.startTask(cluster.leases.getFirst());
+        cluster.advanceTime(20 * SECOND_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsAnAttemptOnceIfItsSilentWorkerReturns(boolean replacesLeader) {
+        cluster.removeWorker(1);
+        cluster.advanceTime(5 * SECOND_MICROS);
+        if (replacesLeader) {
+            cluster.replaceLeader();
+        }
+
+        cluster.registerWorker(describeRunningTask(25));
+
+        assertTimes(25, 0);
+        assertThat(cluster.createReport().getBreakdown().getTimes().getDiscardedSeconds())
+                .isLessThan(0.1);
+    }
+
+    @Test
+    void countsAResultOnceIfItsSilentWorkerReturns() {
+        cluster.removeWorker(1);
+        cluster.advanceTime(5 * SECOND_MICROS);
+
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(22)));
+
+        assertTimes(22, 0);
+    }
+
+    @Test
+    void countsAnAttemptOnceIfItsWorkerMissesTheGracePeriod() {
+        cluster.replaceLeader();
+        cluster.advanceTime(5 * SECOND_MICROS);
+
+        cluster.registerWorker(describeRunningTask(25));
+
+        assertTimes(25, 0);
+    }
+
+    @Test
+    void keepsTheTimeOfAnAttemptThatAnotherHasReplaced() {
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        cluster.advanceTime(5 * SECOND_MICROS);
+        cluster.finishTask(1);
+
+        cluster.registerWorker(describeRunningTask(25));
+
+        assertTimes(25, 25);
+    }
+
+    @Test
+    void countsAResultThatCrossesItsCancellationOnce() {
+        WorkerEvent.Builder lostResult = WorkerEvent.newBuilder();
+        lostResult
+                .getTaskSucceededBuilder()
+                .setAttemptId(task.getAttemptId())
+                .setPartition(createResult(20));
+        cluster.registerWorker(cluster.createRegistration(2, 1).addPartitions(createResult(0)));
+
+        cluster.reportEvent(1, lostResult);
+
+        assertTimes(20, 20);
+    }
+
+    @Test
+    void countsNoWaitForAnUpload() {
+        cluster.reportEvent(
+                1, WorkerEvent.newBuilder().setPublishingAttemptId(task.getAttemptId()));
+        cluster.advanceTime(30 * SECOND_MICROS);
+
+        assertTimes(20, 0);
+    }
+
+    @Test
+    void countsNoWaitOfAnAdoptedAttemptWithoutASlot() {
+        Registration.Builder registration = describeRunningTask(20);
+        registration.getTasksBuilder(0).setIsPublishing(true);
+        cluster.replaceLeader();
+        cluster.registerWorker(registration);
+        cluster.advanceTime(30 * SECOND_MICROS);
+
+        assertTimes(20, 0);
+    }
+
+    @Test
+    void countsARebuildThatEndsWithoutALeaderOnce() {
+        WorkerEvent.Builder result = WorkerEvent.newBuilder();
+        result.getTaskSucceededBuilder()
+                .setAttemptId(task.getAttemptId())
+                .setPartition(createResult(20));
+        cluster.reportEvent(1, result);
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        TaskSpec rebuild = cluster.leases.getFirst().task();
+        assertThat(rebuild.getIsRebuild()).isTrue();
+        EndedAttempt.Builder ended =
+                EndedAttempt.newBuilder()
+                        .setAttemptId(rebuild.getAttemptId())
+                        .setKey(rebuild.getKey())
+                        .setComputeMicros(10 * SECOND_MICROS)
+                        .setHasSucceeded(true);
+
+        for (long ageSeconds : new long[] {0, 2}) {
+            cluster.replaceLeader();
+            cluster.registerWorker(
+                    cluster.createRegistration(2, 1)
+                            .addPartitions(createResult(10))
+                            .addEndedAttempts(ended.setAgeMicros(ageSeconds * SECOND_MICROS)));
+            cluster.advanceTime(2 * SECOND_MICROS);
+
+            assertTimes(30, 10);
+            assertThat(cluster.createReport().getRebuiltPartitionCount()).isOne();
+        }
+    }
+
+    @Test
+    void replicatesTimesWhileTheOutputIsPublished() {
+        cluster.finishStagesBefore(2);
+        assertThat(cluster.isCommitDecided()).isTrue();
+
+        cluster.advanceTime(10 * SECOND_MICROS);
+
+        assertThat(cluster.records)
+                .filteredOn(MetadataRecord::hasAccounting)
+                .last()
+                .matches(record -> record.getAccounting().getWallSeconds() > 30);
+    }
+
+    private Registration.Builder describeRunningTask(long slotSeconds) {
+        return cluster.createRegistration(1, 1)
+                .addTasks(
+                        RunningTask.newBuilder()
+                                .setAttemptId(task.getAttemptId())
+                                .setKey(task.getKey())
+                                .setInputsFetched(true)
+                                .setSlotMicros(slotSeconds * SECOND_MICROS));
+    }
+
+    private PartitionInfo.Builder createResult(long computeSeconds) {
+        return PartitionInfo.newBuilder()
+                .setKey(task.getKey())
+                .setDigest(1)
+                .setComputeMicros(computeSeconds * SECOND_MICROS);
+    }
+
+    private void assertTimes(double computeSeconds, double recomputedSeconds) {
+        JobReport report = cluster.createReport();
+        assertThat(report.getComputeSeconds()).isCloseTo(computeSeconds, within(0.1));
+        assertThat(report.getRecomputedSeconds()).isCloseTo(recomputedSeconds, within(0.1));
+    }
+}

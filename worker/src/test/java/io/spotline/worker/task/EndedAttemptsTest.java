@@ -1,0 +1,36 @@
+package io.spotline.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.spotline.protocol.message.EndedAttempt;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
+import org.junit.jupiter.api.Test;
+
+class EndedAttemptsTest {
+    @Test
+    void listsRebuildsAndFailuresButNoFirstResult() {
+        WorkerEvent.Builder success = WorkerEvent.newBuilder();
+        success.getTaskSucceededBuilder().getPartitionBuilder().setComputeMicros(10);
+        WorkerEvent.Builder failure = WorkerEvent.newBuilder();
+        failure.getTaskFailedBuilder().setKind(FailureKind.FAILURE_KIND_TASK).setComputeMicros(20);
+        EndedAttempts attempts = new EndedAttempts();
+        attempts.addAttempt(TaskSpec.newBuilder().setAttemptId(1).build(), success.build());
+        attempts.addAttempt(
+                TaskSpec.newBuilder().setAttemptId(2).setIsRebuild(true).build(), success.build());
+        attempts.addAttempt(TaskSpec.newBuilder().setAttemptId(3).build(), failure.build());
+        Registration.Builder registration = Registration.newBuilder();
+
+        attempts.describeAttempts(registration);
+
+        assertThat(registration.getEndedAttemptsList())
+                .extracting(
+                        EndedAttempt::getAttemptId,
+                        EndedAttempt::getComputeMicros,
+                        EndedAttempt::getHasSucceeded)
+                .containsExactly(tuple(2L, 10L, true), tuple(3L, 20L, false));
+    }
+}
