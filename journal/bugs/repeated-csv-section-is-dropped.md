@@ -9,6 +9,7 @@
 
 Found by an independent tester (a model) of the clients.
 
-- Fix: The rest of the file is searched, and a second section of that name is refused: it may be an addition or a correction. A quoted title ends the table only if its own title is quoted. An unquoted `[blank]` with empty cells equals a padded title, and still ends it.
-- Cost: The sections after the table must be valid CSV too.
+- Fix: The rest of the file is searched, and a second section of that name is refused: it may be an addition or a correction. A title with quotes that it does not need is a value, unless the table's own title is quoted. An unquoted `[blank]` with empty cells equals a padded title, and still ends it.
+- Cost: The rest of the file is read, line by line and without quoting, so a line `[Data]` inside a later quoted value counts as a title.
+- Regression: An independent tester (a model) of the first fix found that any quote in a title row made it a record, and that a stray quote in a later section failed the job (`ignoresLaterSectionWithQuotes`).
 - Test: `MisreadTablesTest.refusesRepeatedSection`, `endsSectionAtQuotedTitleOnlyIfTitlesAreQuoted`

@@ -1,5 +1,7 @@
 package io.spotline.execution.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
@@ -16,7 +18,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
     /**
      * @param fieldIndexes the field of each component
      * @param isAtFileStart whether no line precedes the header
-     * @param hasQuotedTitle whether the section's title is quoted; if not, {@code "[a]"} is a value
+     * @param hasQuotedTitle whether the section's title is quoted; if not, {@code "[a]"}, which
+     *     needs no quotes, is a value
      */
     private record Header(
             CsvLayout layout,
@@ -91,7 +94,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
         if (!isAtFileStart) {
             skipToSection(rows, options.section().orElseThrow());
         }
-        boolean hasQuotedTitle = !isAtFileStart && rows.containsQuote();
+        boolean hasQuotedTitle = !isAtFileStart && rows.isQuoted(0);
         if (!options.hasHeader()) {
             int columnCount = parser.getComponentNames().size();
             return new Header(
@@ -130,15 +133,25 @@ public final class CsvFormat<T> implements InputFormat<T> {
                         .formatted(section, otherSections));
     }
 
-    /** Throws if the current row, a title, or a later one starts {@code section} again. */
-    private static void rejectRepeatedSection(CsvRows rows, String section) throws IOException {
+    /**
+     * Throws if the current row, a title, or a later line starts {@code section} again. The later
+     * sections are not parsed, so they need not be valid CSV or UTF-8.
+     */
+    private void rejectRepeatedSection(CsvRows rows, String section) throws IOException {
+        String title = removeDelimiters("[" + section + "]");
+        rows.disableQuoting();
         do {
-            if (isSectionTitle(rows) && isTitleOf(rows, section)) {
+            if (removeDelimiters(new String(rows.copyRowContent(), UTF_8))
+                    .equalsIgnoreCase(title)) {
                 throw rows.createRowException(
                         "the file has a second section [%s]; save each sample sheet as its own file"
                                 .formatted(section));
             }
         } while (rows.readRow());
+    }
+
+    private String removeDelimiters(String line) {
+        return line.replace("\"", "").replace(options.separator(), "").strip();
     }
 
     private static boolean isTitleOf(CsvRows title, String section) {
@@ -160,7 +173,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
             if (hasSections
                     && isSectionTitle(rows)
                     && (header.hasQuotedTitle()
-                            || !rows.containsQuote()
+                            || !rows.hasOptionalQuotes(0)
                             || split.usesLegacyRules())) {
                 rejectRepeatedSection(rows, options.section().orElseThrow());
                 return;

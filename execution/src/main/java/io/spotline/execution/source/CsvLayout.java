@@ -10,12 +10,19 @@ import io.spotline.api.MalformedRecordException;
  */
 record CsvLayout(CsvOptions options, int columnCount, boolean usesLegacyRules) {
     boolean skipsRow(CsvRows row) {
-        // In a table of one column, only quotes distinguish an empty value from a blank line.
+        boolean isSingleField = row.getFieldCount() == 1;
         return (row.countFilledFields() == 0
-                        && ((skipsEmptyRows() && (columnCount > 1 || usesLegacyRules))
-                                || (!row.containsQuote()
-                                        && (skipsEmptyRows() || row.getFieldCount() == 1))))
+                        && ((skipsEmptyRows() && !(isSingleField && keepsQuotedEmptyValue()))
+                                || (isSingleField && !row.containsQuote())))
                 || (row.getFieldCount() != columnCount && row.isBlank());
+    }
+
+    /**
+     * In a table of one column, only quotes distinguish an empty value from a blank line. In a
+     * section, such a row is padding.
+     */
+    private boolean keepsQuotedEmptyValue() {
+        return columnCount == 1 && options.section().isEmpty() && !usesLegacyRules;
     }
 
     /**

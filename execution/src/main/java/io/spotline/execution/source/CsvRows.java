@@ -43,6 +43,7 @@ final class CsvRows extends ByteFields implements Closeable {
     private int limit;
     private boolean isInputEnded;
     private boolean isSplitEnded;
+    private boolean isQuotingEnabled = true;
     private long lineNumber;
     private long nextLineNumber = 1;
 
@@ -103,6 +104,11 @@ final class CsvRows extends ByteFields implements Closeable {
         return false;
     }
 
+    /** Makes quotes ordinary text in all later rows, so that each line is one row. */
+    void disableQuoting() {
+        isQuotingEnabled = false;
+    }
+
     /** Finds the fields of the row at {@code position}, and returns the index after it. */
     private int scanRow(boolean startsInQuotes) {
         byte[] bytes = buffer;
@@ -111,7 +117,7 @@ final class CsvRows extends ByteFields implements Closeable {
         hasQuotedField = false;
         hasDoubledQuote = false;
         for (boolean isInQuotes = startsInQuotes; ; isInQuotes = false) {
-            if (isInQuotes || (index < limit && bytes[index] == QUOTE)) {
+            if (isInQuotes || (index < limit && bytes[index] == QUOTE && isQuotingEnabled)) {
                 hasQuotedField = true;
                 int start = isInQuotes ? index : index + 1;
                 index = findClosingQuote(start);
@@ -243,7 +249,15 @@ final class CsvRows extends ByteFields implements Closeable {
         }
     }
 
-    private boolean isQuoted(int index) {
+    /** Returns whether the field is quoted although it has no separator, quote or line break. */
+    boolean hasOptionalQuotes(int index) {
+        int end = getEnd(index);
+        return isQuoted(index)
+                && findUnquotedEnd(getStart(index)) > end
+                && ByteArrays.findByte(buffer, getStart(index), end, QUOTE) == end;
+    }
+
+    boolean isQuoted(int index) {
         return hasQuotedField && getStart(index) > rowStart && buffer[getStart(index) - 1] == QUOTE;
     }
 

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisreadTablesTest {
     record Row(String sample, String group) {}
 
+    record Sample(String sample) {}
+
     record Numbers(float narrow, double wide) {}
 
     private static final InputFormat<Row> TSV =
@@ -71,6 +73,38 @@ class MisreadTablesTest {
         String rows = "sample,group\n\"[blank]\",\nS1,tumor\n";
         assertThat(readRecords(SHEET, "[Data]\n" + rows)).hasSize(2);
         assertThat(readRecords(SHEET, "\"[Data]\"\n" + rows)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"[Notes, old]\",\nk,v\n",
+                "\"[5\"\" disks]\",\nk,v\n",
+                "[Notes],\"\"\nk,v\n",
+                "[Notes],\nk,\"Run 5\" rerun\n",
+                "[Notes],\nk,\"unclosed\n"
+            })
+    void ignoresLaterSectionWithQuotes(String laterSection) throws IOException {
+        assertThat(readRecords(SHEET, "[Data],\nsample,group\nS1,tumor\n" + laterSection))
+                .containsExactly(new Row("S1", "tumor"));
+    }
+
+    @Test
+    void refusesRepeatedQuotedSection() {
+        String table = "\"[Data]\",\"\"\nsample,group\nS1,tumor\n";
+        assertRefused(SHEET, table + "[Notes]\n\"unclosed\n" + table, "a second section [Data]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"\",\"\"", "\"\""})
+    void skipsQuotedPaddingInSectionOfOneColumn(String padding) throws IOException {
+        InputFormat<Sample> format =
+                new CsvFormat<>(Sample.class, CsvOptions.DEFAULT.withSection("Data"));
+        assertThat(
+                        readRecords(
+                                format,
+                                "\"[Data]\"\n\"sample\"\n\"S1\"\n" + padding + "\n\"[Notes]\"\n"))
+                .containsExactly(new Sample("S1"));
     }
 
     @Test
