@@ -112,6 +112,23 @@ class BrokenLinkTest extends TestCluster {
     }
 
     @Test
+    void reportsAForwarderThatItCannotReach() throws Exception {
+        forwarder.worker().close();
+        try (FaultyLinkProxy proxy = new FaultyLinkProxy(holder.getPeer(), Fault.SILENT, 1)) {
+            startFetch(proxy);
+            reader.session().awaitEvent(NEEDS_FORWARDERS);
+            reader.session()
+                    .sendMessage(LeaderMessage.newBuilder().addForwarders(forwarder.getPeer()));
+
+            PeerUnreachable report =
+                    reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable();
+
+            assertThat(report.getWorkerId()).isEqualTo(forwarder.getPeer().getWorkerId());
+            assertThat(report.getIsForwarder()).isTrue();
+        }
+    }
+
+    @Test
     void copiesThroughConnectedPeer() throws Exception {
         connectReaderTo(forwarder, 1);
         try (FaultyLinkProxy proxy = new FaultyLinkProxy(holder.getPeer(), Fault.SILENT, 1)) {

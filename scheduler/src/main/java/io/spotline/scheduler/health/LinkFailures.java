@@ -54,7 +54,9 @@ final class LinkFailures {
         if (report.getFollowsResponse()) {
             outagesByLink.remove(link);
         }
-        extendPeriod(outagesByLink, link, nowMicros);
+        if (!report.getIsForwarder()) {
+            extendPeriod(outagesByLink, link, nowMicros);
+        }
         if (report.getIsForwarded()
                 || nowMicros - link.holder().lastReportMicros < MAX_REPORT_AGE_MICROS) {
             extendPeriod(failuresByLink, link, nowMicros);
@@ -97,17 +99,21 @@ final class LinkFailures {
         return null;
     }
 
-    /** Returns the end of {@code link} that is quarantined already, or is part of more outages. */
+    /**
+     * Returns the end of {@code link} that is quarantined already, or is part of more outages, or
+     * else of more failed links.
+     */
     WorkerState chooseFaultyEnd(Link link) {
         Comparator<WorkerState> order =
                 Comparator.<WorkerState, Boolean>comparing(
                                 worker -> worker.health == WorkerHealth.BROKEN_LINKS)
-                        .thenComparingLong(this::countOutages);
+                        .thenComparingLong(worker -> countLinks(outagesByLink, worker))
+                        .thenComparingLong(worker -> countLinks(failuresByLink, worker));
         return order.compare(link.reader(), link.holder()) > 0 ? link.reader() : link.holder();
     }
 
-    private long countOutages(WorkerState worker) {
-        return outagesByLink.keySet().stream().filter(link -> link.includes(worker)).count();
+    private static long countLinks(Map<Link, Period> periodsByLink, WorkerState worker) {
+        return periodsByLink.keySet().stream().filter(link -> link.includes(worker)).count();
     }
 
     /**

@@ -13,9 +13,6 @@ import io.spotline.scheduler.state.WorkerState;
 
 /** Decides whether a job is stalled, and why. */
 public final class StallDetector {
-    /** A worker with this many failures of a job in a row is not usable for it. */
-    private static final int FAILING_WORKER_THRESHOLD = 5;
-
     /** A job without a working attempt or a finished transfer for this long is stalled. */
     private static final long IDLE_TIMEOUT_MICROS = 60_000_000;
 
@@ -94,7 +91,7 @@ public final class StallDetector {
         String reason = "";
         for (WorkerState worker : fleet.getWorkers()) {
             WorkerFailures workerFailures = job.failuresByWorker.get(worker);
-            if (workerFailures != null && workerFailures.failureCount >= FAILING_WORKER_THRESHOLD) {
+            if (workerFailures != null && workerFailures.isPersistent()) {
                 reason = "every attempt fails: " + workerFailures.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
                 reason = "the object store is unreachable from the workers";

@@ -49,6 +49,27 @@ class ReachabilityTest {
                 .hasSize(expectedCount);
     }
 
+    @ParameterizedTest(name = "reachesHolder={0}")
+    @ValueSource(booleans = {true, false})
+    void quarantinesTheReaderIfItReachesNeitherHolderNorForwarder(boolean reachesHolder) {
+        for (int second = 0; second < 10; second++) {
+            cluster.reportEvent(3);
+            PeerUnreachable.Builder forwarderReport =
+                    PeerUnreachable.newBuilder().setWorkerId(3).setIsForwarder(true);
+            PeerUnreachable.Builder holderReport =
+                    PeerUnreachable.newBuilder().setWorkerId(2).setFollowsResponse(reachesHolder);
+            cluster.reportEvent(
+                    1,
+                    WorkerEvent.newBuilder().setPeerUnreachable(forwarderReport),
+                    WorkerEvent.newBuilder().setPeerUnreachable(holderReport));
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.createWorkerStatuses())
+                .map(status -> status.getQuarantineReason().isEmpty())
+                .containsExactly(reachesHolder, true, true);
+    }
+
     @ParameterizedTest(name = "followsResponse={0}")
     @ValueSource(booleans = {true, false})
     void quarantinesOnlyAHolderThatNoPathReaches(boolean followsResponse) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,9 @@ final class RequestRouter {
 
     /** The links that have had calls since the last tick. */
     private final Set<Link> activeLinks = new LinkedHashSet<>();
+
+    /** The forwarders that were reported as unreachable within {@link #REPORT_INTERVAL}. */
+    private final Set<Long> reportedForwarderIds = new HashSet<>();
 
     private List<Peer> namedForwarders = List.of();
     private long forwarderRequestNanos = System.nanoTime() - REPORT_INTERVAL.toNanos();
@@ -222,6 +226,9 @@ final class RequestRouter {
         public void handleFailure() {
             boolean endsCall = call.decidingPath == this && link.removeCall(call);
             boolean endsRoute = endsCall && Objects.equals(forwarder, link.forwarder);
+            if (forwarder != null) {
+                reportIfUnreachable(forwarder);
+            }
             if (!connections.isPeerLost(link.holder)) {
                 if (endsRoute) {
                     boolean isDirectNext =
@@ -236,6 +243,22 @@ final class RequestRouter {
             if (endsCall) {
                 call.handler.handleFailure();
             }
+        }
+    }
+
+    /** Lets the leader tell a reader that reaches no peer from a holder that no peer reaches. */
+    private void reportIfUnreachable(Peer forwarder) {
+        if (!connections.isPeerResponsive(forwarder)
+                && !connections.isPeerLost(forwarder)
+                && reportedForwarderIds.add(forwarder.getWorkerId())) {
+            loop.scheduleAction(
+                    REPORT_INTERVAL, () -> reportedForwarderIds.remove(forwarder.getWorkerId()));
+            events.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setPeerUnreachable(
+                                    PeerUnreachable.newBuilder()
+                                            .setWorkerId(forwarder.getWorkerId())
+                                            .setIsForwarder(true)));
         }
     }
 
