@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,33 @@ class CommitVerificationTest extends SingleMemberFixture {
 
             assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
         }
+    }
+
+    /** On S3, the last step of a former leader's publication withdraws a stale manifest. */
+    @Test
+    void endOfTenureDoesNotInterruptAPublication() throws Exception {
+        String jobId = group.submitJob("output");
+        Path attempts = getAttemptsDirectory("output", jobId);
+        CountDownLatch publicationStart = new CountDownLatch(1);
+        CountDownLatch tenureEnd = new CountDownLatch(1);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)
+                            && LocalFiles.listChildren(attempts).stream()
+                                    .anyMatch(path -> path.toString().contains("/.staging-"))) {
+                        publicationStart.countDown();
+                        tenureEnd.await();
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil("the publication starts", () -> publicationStart.getCount() == 0);
+        }
+
+        group.stopMember(0);
+        tenureEnd.countDown();
+
+        waitUntil("the output is published", () -> Files.exists(directory.resolve("output/rows")));
     }
 
     @Test

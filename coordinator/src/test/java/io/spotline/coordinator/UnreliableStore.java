@@ -18,6 +18,14 @@ final class UnreliableStore {
     /** The number of conditional writes that are applied and then reported as failed. */
     final AtomicInteger lostReplyCount = new AtomicInteger();
 
+    /** Runs before each {@code findObject}. */
+    volatile LookupListener lookupListener = _ -> {};
+
+    @FunctionalInterface
+    interface LookupListener {
+        void handleLookup(String uri) throws Exception;
+    }
+
     ObjectStore createClient(int memberIndex) {
         ObjectStore store = ObjectStores.createDefault();
         return (ObjectStore)
@@ -39,6 +47,9 @@ final class UnreliableStore {
         if (isConditionalWrite && ignoresConditions) {
             store.putBytes((String) arguments[0], (byte[]) arguments[1]);
             return true;
+        }
+        if (method.getName().equals("findObject")) {
+            lookupListener.handleLookup((String) arguments[0]);
         }
         Object result;
         try {

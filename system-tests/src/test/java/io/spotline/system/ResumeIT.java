@@ -176,7 +176,11 @@ class ResumeIT {
                 .contains(failed.getJobId())
                 .doesNotContain(jobId);
         assertThat(fixture.listWorkerFiles(failed)).isNotEmpty();
+        assertThat(launcher.checkCommand("report", failed.getJobId()).output())
+                .contains("add --resume");
         launcher.checkCommand("retained", "delete", failed.getJobId());
+        assertThat(launcher.checkCommand("report", failed.getJobId()).output())
+                .doesNotContain("add --resume");
         assertThat(fixture.findRetainedJob(failed)).isEmpty();
         awaitDeletion(failed);
     }
