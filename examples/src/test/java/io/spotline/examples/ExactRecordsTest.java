@@ -16,9 +16,11 @@ import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.BamOutput;
 import io.spotline.genomics.SamFormat;
 import io.spotline.genomics.SamHeader;
+import io.spotline.genomics.SamItem;
 import io.spotline.genomics.SamRecord;
 import io.spotline.genomics.VcfFormat;
 import io.spotline.genomics.VcfHeader;
+import io.spotline.genomics.VcfItem;
 import io.spotline.genomics.VcfOutput;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -72,6 +75,46 @@ class ExactRecordsTest {
                                                                 String.valueOf(item.header())
                                                                         .strip())))
                 .containsExactly(CONTIG.strip(), "null", "null", "@RG\tID:2", "null");
+    }
+
+    @Test
+    void separatesHeadersWithoutRecordsBetweenThem() throws Exception {
+        for (String start : List.of(CONTIG, "@HD\tVN:1.6\n" + CONTIG)) {
+            List<String> headers =
+                    Stream.of("a", "b", "c", "d")
+                            .map(name -> start + "@PG\tID:view\tCL:" + name + "\n")
+                            .toList();
+            String file =
+                    writeInput(
+                            "a",
+                            headers.get(0)
+                                    + headers.get(1)
+                                    + READ
+                                    + headers.get(2)
+                                    + headers.get(3)
+                                    + READ);
+            assertThat(readHeaderItems(file, new SamFormat().includeHeader(), SamItem::header))
+                    .containsExactlyElementsOf(
+                            headers.stream().map(header -> header.replace('\n', '|')).toList());
+        }
+        String vcfHeader = "##fileformat=VCFv4.2\n##source=%s\n" + COLUMNS + "\n";
+        String file = writeInput("a", vcfHeader.repeat(3).formatted("a", "b", "c"));
+        assertThat(readHeaderItems(file, new VcfFormat().includeHeader(), VcfItem::header))
+                .hasSize(3);
+    }
+
+    private <I> List<String> readHeaderItems(
+            String file, InputFormat<I> format, Function<I, @Nullable String> getHeader)
+            throws Exception {
+        return readRecords(
+                pipeline ->
+                        pipeline.read(file, format)
+                                .filter(item -> getHeader.apply(item) != null)
+                                .map(
+                                        String.class,
+                                        item ->
+                                                String.valueOf(getHeader.apply(item))
+                                                        .replace('\n', '|')));
     }
 
     @Test

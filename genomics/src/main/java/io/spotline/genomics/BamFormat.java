@@ -47,6 +47,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
         return new ItemFormat<>(
                 this,
                 (split, _, output) -> readRecords(split, output),
+                _ -> Optional.empty(),
                 SamItem.class,
                 SamItem::new);
     }

@@ -9,15 +9,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Emits each header of a file, and the records after it, as items of one type. */
+/**
+ * Emits each header of a file, and the records after it, as items of one type.
+ *
+ * @param findUniqueKey returns a key that at most one line of a header has, so that its repetition
+ *     separates two headers without a record between them
+ */
 record ItemFormat<T, I>(
         HeaderFormat<T> format,
         RecordReader<T> reader,
+        Function<String, Optional<String>> findUniqueKey,
         Class<I> itemType,
         BiFunction<@Nullable String, @Nullable T, I> createItem)
         implements InputFormat<I> {
@@ -42,14 +50,17 @@ record ItemFormat<T, I>(
     public void readRecords(FileSplit split, Emitter<I> output) throws IOException {
         List<String> firstHeader = format.readHeader(split.getWholeFile());
         if (split.isFirst() && !firstHeader.isEmpty()) {
-            output.emit(createHeaderItem(firstHeader));
+            (split.usesLegacyRules() ? List.of(firstHeader) : splitHeaders(firstHeader))
+                    .forEach(header -> output.emit(createHeaderItem(header)));
         }
         Set<String> firstLines = new HashSet<>(firstHeader);
         List<String> pendingLines = new ArrayList<>();
         Runnable emitLaterHeader =
                 () -> {
                     if (!split.usesLegacyRules() && !firstLines.containsAll(pendingLines)) {
-                        output.emit(createHeaderItem(pendingLines));
+                        splitHeaders(pendingLines).stream()
+                                .filter(header -> !firstLines.containsAll(header))
+                                .forEach(header -> output.emit(createHeaderItem(header)));
                     }
                     pendingLines.clear();
                 };
@@ -64,6 +75,21 @@ record ItemFormat<T, I>(
                     output.emit(createItem.apply(null, record));
                 });
         emitLaterHeader.run();
+    }
+
+    private List<List<String>> splitHeaders(List<String> lines) {
+        List<List<String>> headers = new ArrayList<>();
+        Set<String> keys = new HashSet<>();
+        for (String line : lines) {
+            Optional<String> key = findUniqueKey.apply(line);
+            if (headers.isEmpty() || key.filter(keys::contains).isPresent()) {
+                headers.add(new ArrayList<>());
+                keys.clear();
+            }
+            key.ifPresent(keys::add);
+            headers.getLast().add(line);
+        }
+        return headers;
     }
 
     private I createHeaderItem(List<String> lines) {

@@ -3,15 +3,22 @@ package io.spotline.genomics;
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 
 /**
  * The contig lengths of a header. Records name their contigs, so headers may list other contigs or
  * another order; one name with two lengths means that positions refer to different assemblies.
  */
 final class ReferenceSequences {
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    private record Origin(long length, FileSplit file) {}
+
     private final Map<String, Long> lengthsByContig = new HashMap<>();
 
     /** Adds a contig; one whose {@code length} is not a positive integer is ignored. */
@@ -45,30 +52,59 @@ final class ReferenceSequences {
         if (files.size() < 2) {
             return;
         }
-        record Origin(long length, FileSplit file) {}
         Map<String, Origin> originsByContig = new HashMap<>();
-        for (FileSplit file : files) {
-            reader.readFirstHeader(file)
-                    .lengthsByContig
-                    .forEach(
-                            (contig, length) -> {
-                                Origin origin =
-                                        originsByContig.computeIfAbsent(
-                                                contig, _ -> new Origin(length, file));
-                                if (length != origin.length()) {
-                                    throw new MalformedRecordException(
-                                            "in the same glob, "
-                                                    + file.describeFile()
-                                                    + ": "
-                                                    + describeMismatch(
-                                                            contig,
-                                                            length,
-                                                            origin.length(),
-                                                            origin.file(),
-                                                            formatName));
-                                }
-                            });
+        try {
+            files.stream()
+                    .takeWhile(_ -> !Thread.currentThread().isInterrupted())
+                    .gather(
+                            Gatherers.mapConcurrent(
+                                    MAX_CONCURRENT_READS,
+                                    file -> Map.entry(file, readReferences(reader, file))))
+                    .forEachOrdered(
+                            header ->
+                                    header.getValue()
+                                            .addOrigins(
+                                                    header.getKey(), originsByContig, formatName));
+        } catch (UncheckedIOException exception) {
+            throw exception.getCause();
         }
+        if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptedIOException(
+                    "interrupted while comparing the headers of " + files.size() + " files");
+        }
+    }
+
+    private static ReferenceSequences readReferences(
+            HeaderReader<ReferenceSequences> reader, FileSplit file) {
+        try {
+            return reader.readFirstHeader(file);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /**
+     * Adds the contigs of {@code file}, and throws if one has another length in an earlier file.
+     */
+    private void addOrigins(
+            FileSplit file, Map<String, Origin> originsByContig, String formatName) {
+        lengthsByContig.forEach(
+                (contig, length) -> {
+                    Origin origin =
+                            originsByContig.computeIfAbsent(contig, _ -> new Origin(length, file));
+                    if (length != origin.length()) {
+                        throw new MalformedRecordException(
+                                "in the same glob, %s: %s"
+                                        .formatted(
+                                                file.describeFile(),
+                                                describeMismatch(
+                                                        contig,
+                                                        length,
+                                                        origin.length(),
+                                                        origin.file(),
+                                                        formatName)));
+                    }
+                });
     }
 
     /**

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,7 +42,15 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<SamItem> includeHeader() {
-        return new ItemFormat<>(this, this::readRecords, SamItem.class, SamItem::new);
+        return new ItemFormat<>(
+                this, this::readRecords, SamFormat::findUniqueKey, SamItem.class, SamItem::new);
+    }
+
+    private static Optional<String> findUniqueKey(String line) {
+        if (line.startsWith("@SQ\t")) {
+            return CONTIG_NAME.matcher(line).results().findFirst().map(MatchResult::group);
+        }
+        return Optional.of("@HD").filter(line::startsWith);
     }
 
     @Override

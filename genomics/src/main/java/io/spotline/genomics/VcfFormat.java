@@ -37,7 +37,12 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<VcfItem> includeHeader() {
-        return new ItemFormat<>(this, this::readRecords, VcfItem.class, VcfItem::new);
+        return new ItemFormat<>(
+                this,
+                this::readRecords,
+                line -> Optional.of("##fileformat=").filter(line::startsWith),
+                VcfItem.class,
+                VcfItem::new);
     }
 
     @Override

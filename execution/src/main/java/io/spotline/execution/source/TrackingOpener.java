@@ -26,7 +26,7 @@ final class TrackingOpener implements StoredInput.Opener {
         }
     }
 
-    IOException recordFailure(IOException exception) {
+    synchronized IOException recordFailure(IOException exception) {
         if (failure == null) {
             failure = exception;
         }
@@ -34,7 +34,7 @@ final class TrackingOpener implements StoredInput.Opener {
     }
 
     /** Throws the first failure of the storage, if any. */
-    void checkFailure() throws IOException {
+    synchronized void checkFailure() throws IOException {
         if (failure != null) {
             throw failure;
         }

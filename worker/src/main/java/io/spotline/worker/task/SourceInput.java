@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,14 @@ final class SourceInput {
     private final StoreClient store;
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
-    private final LongAdder waitNanos = new LongAdder();
     private final List<Prefetch> prefetches = new ArrayList<>();
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
     private volatile @Nullable IOException failure;
+
+    // Guarded by this.
+    private long waitNanos;
+    private long lastWaitEndNanos = System.nanoTime();
 
     private record Prefetch(ObjectInfo object, long startOffset, MemorySegment content) {}
 
@@ -124,8 +126,15 @@ final class SourceInput {
     }
 
     /** Returns the time that the task has spent in reads beyond the prefetched ranges. */
-    long getWaitMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(waitNanos.sum());
+    synchronized long getWaitMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(waitNanos);
+    }
+
+    /** Concurrent reads count once, so that the sum does not exceed the task's running time. */
+    private synchronized void recordWait(long startNanos) {
+        long endNanos = System.nanoTime();
+        waitNanos += Math.min(endNanos - startNanos, endNanos - lastWaitEndNanos);
+        lastWaitEndNanos = endNanos;
     }
 
     /** Throws the first failure of a read, if any. */
@@ -193,7 +202,7 @@ final class SourceInput {
                                     }
                                     return remainder.read(target, offset, length);
                                 });
-                waitNanos.add(System.nanoTime() - startNanos);
+                recordWait(startNanos);
                 readCounter.addBytes(byteCount);
                 return byteCount;
             } catch (IOException e) {
