@@ -18,5 +18,10 @@ No stage completed from 7,646 s to the limit.
   Moving a cell after refusals was not built: a sender's own broken links would evict good relays.
 - **Result (simulated, one run each):** The night ends after 13,737 s with fix 1, and after 15,006 s with both. The runs diverge after the burst at 8,195 s, which
   in both loses more than the parity that such disks hold, and rolls back 16 stages to the last checkpoint.
+- **A second cascade,** found by the maintainers with seed 11, survived both fixes. The surviving halves of all later levels counted as in use, and kept their shards. Under pressure the leader
+  evicted the lowest stage in use first, which is the level being rebuilt. One hole there reopened ten levels, all unprotected. On 48 real workers with disks of 20 MB, the same survivors left no room for the
+  restore at all, and the job stayed stalled after the replacements had arrived.
+- **Fix 3:** A stage that waits for two or more levels loses its shards first, is not repaired after that, and loses its files above 90% of a disk. The level after the rebuilt one loses files only on a
+  full or failing disk. Such a loss adds tasks but no level. Evicted relays become eligible again when a stage's repair resumes. Seed 11 then ends after 12,500 s.
 - **Cost:** One small event per relay every 2 s while its shards change. The report's `parity_count` is still the chosen parity.
-- **Tests:** `GridTest.evictsReportedShardsThatBelongToNoCodeword` and `copiesAFileWhoseShardsTheRelaysRefuse`; `ShardSendingTest.relayRefusesShardsBeyondItsShareOfTheDiskUntilADeletion`.
+- **Tests:** `RebuildSpaceTest`; `GridTest.evictsReportedShardsThatBelongToNoCodeword` and `copiesAFileWhoseShardsTheRelaysRefuse`; `ShardSendingTest.relayRefusesShardsBeyondItsShareOfTheDiskUntilADeletion`.

@@ -49,9 +49,6 @@ public final class DeterminismVerifier {
 
     /** Call with each result of {@code stage}, including runs and pieces. */
     public void observeResult(StageRun stage, PartitionInfo result) {
-        if (result.getProgramDigest() != 0) {
-            stage.results.programDigests.add(result.getProgramDigest());
-        }
         if (result.hasUnverifiedOperatorIndex()
                 && !stage.job.submission.getDefinition().getVerifyDeterminism()) {
             samplesByStage.computeIfAbsent(

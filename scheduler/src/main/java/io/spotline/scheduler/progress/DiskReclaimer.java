@@ -40,7 +40,16 @@ public final class DiskReclaimer {
                                             && (partition.holders.size() > 1
                                                     || partition.isRestorable())),
                     new EvictionClass(0.82, 0.78, DiskReclaimer::isBacking),
-                    new EvictionClass(0.9, 0.85, partition -> partition.countSafeHolders() > 1));
+                    new EvictionClass(0.9, 0.85, partition -> partition.countSafeHolders() > 1),
+                    // The survivors of later levels must leave room for the level that is rebuilt.
+                    new EvictionClass(
+                            0.9,
+                            0.85,
+                            file -> !(file instanceof Piece) && file.stage.isBehindDeepRebuild()),
+                    new EvictionClass(
+                            1,
+                            0.9,
+                            file -> !(file instanceof Piece) && file.stage.isBehindRebuild()));
 
     /** The disk of a failing worker is evicted down to this fraction of its budget. */
     private static final double FAILING_WORKER_FRACTION = 0.3;
@@ -233,13 +242,18 @@ public final class DiskReclaimer {
                         .map(cell -> cell.row().grid)
                         .distinct()
                         .sorted(
-                                Comparator.comparing((StageGrid grid) -> isInUse(grid.stage))
-                                        .thenComparingInt(grid -> grid.stage.index))
+                                Comparator.comparing((StageGrid grid) -> needsShards(grid.stage))
+                                        .thenComparingInt(
+                                                grid ->
+                                                        isInUse(grid.stage)
+                                                                        && !needsShards(grid.stage)
+                                                                ? -grid.stage.index
+                                                                : grid.stage.index))
                         .toList();
         for (StageGrid grid : grids) {
 
             if (worker.getClaimedFraction()
-                    > (isInUse(grid.stage)
+                    > (needsShards(grid.stage)
                             ? MAX_USED_SHARD_FRACTION
                             : worker.isFailing()
                                     ? FAILING_WORKER_FRACTION
@@ -247,6 +261,10 @@ public final class DiskReclaimer {
                 shards.evictRelay(worker, grid);
             }
         }
+    }
+
+    private static boolean needsShards(StageRun stage) {
+        return isInUse(stage) && !stage.isBehindDeepRebuild();
     }
 
     private static boolean isInUse(StageRun stage) {

@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sums over the partitions of one stage that have a result. */
@@ -28,9 +26,6 @@ public final class StageResults {
     private @Nullable BucketSample bucketSample;
 
     public final StageSideOutput sideOutput;
-
-    /** The distinct values of {@code PartitionInfo.program_digest} among the reported files. */
-    public final Set<Long> programDigests = new TreeSet<>();
 
     public int count;
     public long rawBytes;

@@ -296,6 +296,19 @@ public final class StageRun {
         return lineage.releasedConsumerCount < consumers.size();
     }
 
+    /** Returns whether tasks of this stage wait for the rebuild or the restore of a whole input. */
+    public boolean isBehindRebuild() {
+        return inputEdges.hasDemandingTask() && inputEdges.blocksAllTasks();
+    }
+
+    /**
+     * Returns whether at least two earlier levels must be rebuilt before this stage can be. Nothing
+     * reads it until then, and a lost file adds no level to the rebuild.
+     */
+    public boolean isBehindDeepRebuild() {
+        return isBehindRebuild() && inputs.stream().anyMatch(StageRun::isBehindRebuild);
+    }
+
     /** Returns whether a task of a consumer is running or waits to be leased. */
     public boolean hasActiveReader() {
         for (StageRun consumer : consumers) {

@@ -118,6 +118,9 @@ public final class ShardRepairer {
             int shardCount = chooseShardCount(grid);
             Integer previousCount = shardCountsByGrid.put(grid, shardCount);
             boolean isWider = shardCount > (previousCount == null ? 0 : previousCount);
+            if (isWider && previousCount != null && previousCount == 0) {
+                grid.evictedRelays.clear();
+            }
             if (isWider) {
                 grid.stage.streamFiles().forEach(catalog::markChanged);
             }
@@ -143,6 +146,10 @@ public final class ShardRepairer {
     /** Returns 0 for a stage that nothing reads and the policy does not repair. */
     private int chooseShardCount(StageGrid grid) {
         StageRun stage = grid.stage;
+        // Full disks have room only for the levels that the rebuild is at.
+        if (!grid.evictedRelays.isEmpty() && stage.isBehindDeepRebuild()) {
+            return 0;
+        }
         boolean isRepaired =
                 (stage.copies.targetCount > 0 && outbox.getNowMicros() >= backgroundRepairMicros)
                         || isInUse(stage)
