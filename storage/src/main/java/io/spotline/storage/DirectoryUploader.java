@@ -3,19 +3,19 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Uploads local files, several at a time. */
 public final class DirectoryUploader {
-    /**
-     * A glob refuses an output that lacks a file of its manifest. Other tools wait for the marker.
-     */
+    /** A manifest or a marker states that its directory is complete. */
     private enum Phase {
-        MANIFESTS,
         DATA,
+        MANIFESTS,
         SUCCESS_MARKERS
     }
 
@@ -41,6 +41,7 @@ public final class DirectoryUploader {
         List<ObjectInfo> files =
                 isDirectory ? store.listObjects(basePrefix) : List.of(store.headObject(sourceUri));
         CommittedOutputs outputs = new CommittedOutputs(store);
+        Set<String> claimUris = new HashSet<>();
         Function<String, String> mapUri =
                 uri -> StorageUris.joinUri(directoryUri, uri.substring(basePrefix.length()));
         for (ObjectInfo file : files) {
@@ -50,12 +51,17 @@ public final class DirectoryUploader {
                 Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
                 if (manifest.isPresent()) {
                     checkListedFiles(store, outputUri, manifest.get());
+                    claimUris.add(mapUri.apply(outputUri + OutputExporter.CLAIM_NAME));
                 }
                 outputs.permitOutput(mapUri.apply(outputUri), manifest);
             }
         }
         for (ObjectInfo file : files) {
             outputs.checkWritable(mapUri.apply(file.uri()));
+        }
+        // A glob refuses a directory with a claim and no manifest.
+        for (String uri : claimUris) {
+            store.putIfAbsent(uri, new byte[0]);
         }
         for (Phase phase : Phase.values()) {
             ParallelTransfers.transferAll(
@@ -67,6 +73,11 @@ public final class DirectoryUploader {
                         }
                         onUploaded.accept(file);
                     });
+        }
+        for (String uri : claimUris) {
+            if (store.findObject(uri).filter(claim -> claim.length() == 0).isPresent()) {
+                store.deleteObject(uri);
+            }
         }
         return files;
     }

@@ -43,7 +43,7 @@ public final class Globs {
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
-    private boolean hasWildcard;
+    private GlobPattern wholePattern = GlobPattern.compileGlob("");
 
     private Globs(ObjectStore store) {
         this.store = store;
@@ -112,7 +112,7 @@ public final class Globs {
     private boolean addAlternative(String glob) throws IOException {
         names = new InputNames(glob);
         hasMatch = false;
-        hasWildcard = !GlobPattern.compileGlob(glob).isLiteral();
+        wholePattern = GlobPattern.compileGlob(glob);
         if (StorageUris.isS3Uri(glob)) {
             addMatches("s3://" + StorageUris.getBucket(glob) + "/", StorageUris.getKey(glob));
         } else {
@@ -238,7 +238,9 @@ public final class Globs {
     private void addFile(String uri, ObjectInfo object) {
         switch (names.classifyFile(uri, object.length())) {
             case DATA -> {
-                if (hasWildcard && unlistedUris.contains(uri)) {
+                if (unlistedUris.contains(uri)
+                        && !(wholePattern.isLiteral()
+                                && wholePattern.literalPrefix().equals(uri))) {
                     omissionCausesByUri.put(
                             uri,
                             "which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard");
@@ -335,7 +337,8 @@ public final class Globs {
 
     private static IllegalArgumentException createUnfinishedExportException(String directoryUri) {
         return new IllegalArgumentException(
-                directoryUri + " holds an unfinished export; repeat the export, or delete it");
+                directoryUri
+                        + " holds an unfinished export or upload; repeat that command, or delete its files");
     }
 
     /** Adds the files under {@code prefix} if {@code outputUri} is an output. */

@@ -1,5 +1,8 @@
 package io.spotline.storage;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One version of an object. {@code etag} is opaque and changes when the object changes.
  *
@@ -9,6 +12,20 @@ package io.spotline.storage;
 public record ObjectInfo(String uri, long length, String etag, String logicalUri) {
     public ObjectInfo(String uri, long length, String etag) {
         this(uri, length, etag, uri);
+    }
+
+    /** Versions are equal under whichever {@code logicalUri} they were found. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ObjectInfo version
+                && uri.equals(version.uri)
+                && length == version.length
+                && etag.equals(version.etag);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(uri, length, etag);
     }
 
     /** Returns false for a listed directory entry such as a dangling link or a named pipe. */

@@ -198,8 +198,14 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             accumulators.add(fold.createAccumulator(partial));
         }
         recordCount++;
-        if (limitsHeap && (index < 0 || fold instanceof Fold.Top)) {
-            retainedBytes += entry.getKeyLength() + HeapSizes.estimateBytes(partial);
+        if (limitsHeap) {
+            long byteCount = HeapSizes.estimateBytes(partial);
+            // Small values that merges retain cannot exceed the limit in MAX_KEY_COUNT keys.
+            if (index < 0
+                    || fold instanceof Fold.Top
+                    || byteCount > MAX_RETAINED_BYTES / MAX_KEY_COUNT) {
+                retainedBytes += entry.getKeyLength() + byteCount;
+            }
         }
         if (--recordsUntilSizeSample <= 0
                 || retainedBytes > MAX_RETAINED_BYTES

@@ -73,6 +73,25 @@ class HeapLimitsTest {
     }
 
     @Test
+    void flushesACombinerWhoseMergesRetainLargeValues() throws Exception {
+        Job job =
+                pipeline ->
+                        createNumbers(pipeline, 40, 1)
+                                .map(
+                                        Blob.class,
+                                        id -> new Blob(id, new byte[id >= 20 ? 4 << 20 : 1]))
+                                .keyByLong(blob -> blob.id % 20)
+                                .reduceByKey((_, last) -> last)
+                                .map(Long.class, Blob::id)
+                                .writeTsv("ids");
+
+        Result result = runJob(job, LARGE_BUDGET);
+
+        assertThat(result.getLines("ids")).hasSize(20);
+        assertThat(result.partitions().getFirst().getRecordCount()).isGreaterThan(20);
+    }
+
+    @Test
     void mergesRunsOfLargeRecordsInStablePasses() throws Exception {
         int recordCount = 300;
         int recordBytes = 10_000;

@@ -220,7 +220,7 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
-    default void uploadsAManifestFirstAndOnlyWithItsOwnFiles(@TempDir Path directory)
+    default void uploadsAManifestLastAndOnlyWithItsOwnFiles(@TempDir Path directory)
             throws IOException {
         commitOutput("out", 1);
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
@@ -231,13 +231,48 @@ interface ExportContract extends AssembledFilesContract {
         Files.writeString(
                 directory.resolve("counts/part-00001.tsv"), StoreFixtures.formatPart(2, 1));
 
-        assertThat(uris.getFirst()).endsWith("_manifest.json");
+        assertThat(uris.stream().distinct().toList().reversed().get(1)).endsWith("_manifest.json");
         assertThat(uris.getLast()).endsWith("_SUCCESS");
         assertThatThrownBy(
                         () ->
                                 DirectoryUploader.uploadDirectory(
                                         getStore(), directory, getBaseUri() + "copy", _ -> {}))
                 .hasMessageContaining("differs from its entry");
+    }
+
+    @Test
+    default void refusesAGlobOnAnInterruptedUpload(@TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        String glob = getBaseUri() + "copy/counts/*";
+
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(),
+                                        directory,
+                                        getBaseUri() + "copy",
+                                        _ -> {
+                                            throw new IllegalStateException("interrupted");
+                                        }))
+                .hasMessageContaining("interrupted");
+
+        assertThat(listPaths("copy")).doesNotContain("_manifest.json");
+        assertThatThrownBy(() -> Globs.expandGlob(getStore(), glob))
+                .hasMessageContaining("unfinished");
+        DirectoryUploader.uploadDirectory(getStore(), directory, getBaseUri() + "copy", _ -> {});
+        assertThat(Globs.expandGlob(getStore(), glob)).hasSize(3);
+        assertThat(listPaths("copy")).doesNotContain(".spotline-export");
+    }
+
+    @Test
+    default void readsAnEmptyRangeOfAFileThatAGlobMatched() throws IOException {
+        commitOutput("out", 1);
+        ObjectInfo part = Globs.expandGlob(getStore(), getBaseUri() + "out/counts/*").getFirst();
+
+        try (var input = getStore().openObject(part, part.length())) {
+            assertThat(input.read()).isEqualTo(-1);
+        }
     }
 
     @Test
@@ -285,8 +320,10 @@ interface ExportContract extends AssembledFilesContract {
         commitOutput("out", 1);
         getStore().putBytes(getBaseUri() + "out/counts/part-00009.tsv", new byte[1]);
 
-        assertThatThrownBy(() -> Globs.expandGlob(getStore(), getBaseUri() + "out/counts/part-*"))
-                .hasMessageContaining("manifest does not list it");
+        for (String glob : List.of("out/counts/part-*", "out/counts", "out/counts/")) {
+            assertThatThrownBy(() -> Globs.expandGlob(getStore(), getBaseUri() + glob))
+                    .hasMessageContaining("manifest does not list it");
+        }
     }
 
     @Test
