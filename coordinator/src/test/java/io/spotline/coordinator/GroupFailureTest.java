@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.ApiError;
 import io.spotline.protocol.message.InputKind;
@@ -19,6 +20,7 @@ import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.SubmitRequest;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -210,6 +212,35 @@ class GroupFailureTest {
         // The survivor of the old group discards its disk and joins.
         group.startAllMembers();
         assertThat(group.listJobIds()).containsExactly(jobId, cancelledJobId);
+    }
+
+    @Test
+    void leavesTheNewEpochToOtherAddressesWhileAMinorityOfTheOldGroupRuns() throws Exception {
+        group.submitJob("output");
+        group.stopMember(leader);
+        group.stopMember(follower);
+        Coordinator.recoverGroup(group.getStoreUri());
+        waitUntil(
+                "the survivor discards its member",
+                () ->
+                        group.getHealth(otherFollower).getCoordinatorId().isEmpty()
+                                || Files.exists(directory.resolve("store/groups/1/descriptor")));
+        // Several checks of the survivor's supervisor.
+        Thread.sleep(1000);
+
+        CoordinatorAddress address = TestGroup.findFreeAddress();
+        group.startMember(
+                leader,
+                CoordinatorConfig.createDefault(
+                        address,
+                        List.of(address),
+                        directory.resolve("moved"),
+                        group.getStoreUri(),
+                        group.credentials.getDirectory()));
+
+        Path descriptor = directory.resolve("store/groups/1/descriptor");
+        waitUntil("the new group is created", () -> Files.exists(descriptor));
+        assertThat(descriptor).content(StandardCharsets.ISO_8859_1).contains(address.toString());
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import java.io.IOException;
@@ -105,5 +106,27 @@ class RecoveryTest extends SingleMemberFixture {
                 .stream()
                 .map(JobLogEntry::getMessage)
                 .toList();
+    }
+
+    @Test
+    void writesTheFenceInTheFormatVersionOfTheCluster() throws Exception {
+        group.submitJob("output");
+        group.stopMember(0);
+        var layout = new StoreLayout(group.getStoreUri());
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            long lastNumber = new DecisionLog(store, layout).readLastEntry(0).number();
+            String lastUri = layout.getDecisionUri(lastNumber);
+            store.putBytes(
+                    lastUri,
+                    StoredEnvelope.parseFrom(store.readBytes(lastUri)).toBuilder()
+                            .setFormatVersion(2)
+                            .build()
+                            .toByteArray());
+
+            Coordinator.recoverGroup(group.getStoreUri());
+
+            byte[] fence = store.readBytes(layout.getDecisionUri(lastNumber + 1));
+            assertThat(StoredEnvelope.parseFrom(fence).getFormatVersion()).isEqualTo(2);
+        }
     }
 }

@@ -107,4 +107,18 @@ class StoreOutageTest extends SingleMemberFixture {
                     .isEqualTo("completed");
         }
     }
+
+    @Test
+    void deniesNoJobWhileAFenceCouldBeUnnoticed() throws Exception {
+        assertThat(group.listJobIds()).isEmpty();
+        group.store.isDown = true;
+
+        for (String path :
+                List.of(
+                        "/v1/jobs",
+                        "/v1/jobs/0000000000000001",
+                        "/v1/jobs/0000000000000001/attempts")) {
+            assertError(group.callLeader("GET", path), "store_unreachable", "knows all jobs");
+        }
+    }
 }

@@ -40,6 +40,8 @@ final class GarbageCollector {
         List<Long> jobIds = leader.getTaskLogs().listJobIds();
         // A former leader would not know the latest jobs.
         leader.getAppender().confirmLeadership();
+        // A fenced group still has its Raft quorum.
+        leader.getDecisions().probeLog();
         for (long jobId : jobIds) {
             if (leader.getState().findJob(jobId).isEmpty()) {
                 leader.getTaskLogs().deleteLogs(jobId);

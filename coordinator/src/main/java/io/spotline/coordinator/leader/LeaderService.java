@@ -159,7 +159,7 @@ public final class LeaderService {
      * first waits for the workers, because the final report includes their compute time.
      */
     public JobReport cancelJob(long jobId) throws IOException, InterruptedException {
-        confirmState();
+        confirmJobState(jobId);
         while (state.isJobUnfinished(jobId)
                 && leader.queryScheduler((scheduler, _) -> scheduler.isAwaitingWorkers(), false)) {
             leader.awaitJobEnd(jobId, WORKER_POLL_INTERVAL);
@@ -186,7 +186,7 @@ public final class LeaderService {
         leader.awaitJobEnd(jobId, waitTime);
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
-            confirmState();
+            confirmJobState(jobId);
         } else {
             awaitRestoredState();
         }
@@ -196,7 +196,12 @@ public final class LeaderService {
 
     public JobList listJobs() throws IOException, InterruptedException {
         confirmState();
-        return JobList.newBuilder().addAllJobs(reporter.listLoggedSummaries()).build();
+        JobList list = JobList.newBuilder().addAllJobs(reporter.listLoggedSummaries()).build();
+        // An unfinished job states an outage as its stall reason.
+        if (list.getJobsList().stream().allMatch(job -> JobStates.isTerminal(job.getState()))) {
+            confirmNoFence();
+        }
+        return list;
     }
 
     /** Lists only what is in the decision log. */
@@ -209,7 +214,7 @@ public final class LeaderService {
 
     /** Returns once no job can resume {@code jobId} any more. Deleting twice succeeds. */
     public void deleteRetainedData(long jobId) throws IOException, InterruptedException {
-        confirmState();
+        confirmJobState(jobId);
         if (!reporter.getJob(jobId).isEnded()) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "job " + Identifiers.formatId(jobId) + " has not ended; cancel it first");
@@ -220,12 +225,12 @@ public final class LeaderService {
 
     public AttemptPage listAttempts(long jobId, double sinceEpochSeconds)
             throws IOException, InterruptedException {
-        confirmState();
+        confirmJobState(jobId);
         return reporter.listAttempts(jobId, Math.round(sinceEpochSeconds * 1e6));
     }
 
     public JobLog getJobLog(long jobId) throws IOException, InterruptedException {
-        confirmState();
+        confirmJobState(jobId);
         return reporter.createLog(jobId);
     }
 
@@ -240,7 +245,7 @@ public final class LeaderService {
     }
 
     public TaskLogPage readTaskLogs(TaskLogQuery query) throws IOException, InterruptedException {
-        confirmState();
+        confirmJobState(query.jobId());
         JobMetadata job = reporter.getJob(query.jobId());
         if (query.pageToken().isEmpty()) {
             query.checkIndexes(reporter.createReport(job));
@@ -326,6 +331,29 @@ public final class LeaderService {
     private void confirmState() throws IOException, InterruptedException {
         awaitRestoredState();
         appender.confirmLeadership();
+    }
+
+    private void confirmJobState(long jobId) throws IOException, InterruptedException {
+        confirmState();
+        if (state.findJob(jobId).isEmpty()) {
+            confirmNoFence();
+        }
+    }
+
+    /** A fenced group keeps its Raft quorum, but lacks the jobs of its successor. */
+    private void confirmNoFence() throws IOException {
+        String problem = "it is unreachable";
+        if (leader.isStoreReachable()) {
+            try {
+                leader.getDecisions().probeLog();
+                return;
+            } catch (IOException e) {
+                problem = e.toString();
+            }
+        }
+        throw ErrorCode.STORE_UNREACHABLE.createException(
+                "the leader cannot confirm in the store %s that it knows all jobs: %s"
+                        .formatted(context.layout().storeUri(), problem));
     }
 
     /** Until the tenure has started, the decision log may hold records that the state lacks. */

@@ -165,7 +165,16 @@ public final class DecisionLog {
                             .clearEarlierPositions()
                             .build();
             int groupEpoch = last.entry().getGroupEpoch() + 1;
-            if (appendEntry(createEntry(last, groupEpoch, noChanges))) {
+            NumberedEntry fence = createEntry(last, groupEpoch, noChanges);
+            // The client may have a later release than the coordinators that must read the fence.
+            byte[] previousBytes =
+                    store.readBytes(
+                            last.number() == 0
+                                    ? layout.getDescriptorUri(0)
+                                    : layout.getDecisionUri(last.number()));
+            if (store.putIfAbsent(
+                    layout.getDecisionUri(fence.number()),
+                    StoredFormat.encodeInVersionOf(fence.entry(), previousBytes))) {
                 return groupEpoch;
             }
         }

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.StoredEnvelope;
+import java.io.IOException;
 import java.util.zip.CRC32C;
 
 /** Adds a format version and a checksum to everything that a coordinator stores. */
@@ -21,8 +22,18 @@ public final class StoredFormat {
 
     /** {@code payload} is an encoded message. */
     public static byte[] encodePayload(ByteString payload) {
+        return encodePayload(payload, FORMAT_VERSION);
+    }
+
+    /** Encodes {@code message} with the format version of {@code storedBytes}, a valid envelope. */
+    static byte[] encodeInVersionOf(MessageLite message, byte[] storedBytes) throws IOException {
+        return encodePayload(
+                message.toByteString(), StoredEnvelope.parseFrom(storedBytes).getFormatVersion());
+    }
+
+    private static byte[] encodePayload(ByteString payload, int formatVersion) {
         return StoredEnvelope.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(formatVersion)
                 .setPayloadCrc32C(computeChecksum(payload))
                 .setPayload(payload)
                 .build()

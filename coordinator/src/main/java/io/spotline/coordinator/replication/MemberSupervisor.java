@@ -184,6 +184,11 @@ public final class MemberSupervisor {
                         "the store lacks the group of the other coordinators; mount it or correct its URI");
                 return;
             }
+            if (lacksQuorumForRecoveredGroup()) {
+                logProblem(
+                        "the group of the new epoch is created once most of its coordinators run");
+                return;
+            }
             group = registry.openGroup(addresses);
             if (!group.getAddressesList().equals(addresses)) {
                 throw createAddressMismatch("the store", group);
@@ -349,6 +354,15 @@ public final class MemberSupervisor {
         return statuses;
     }
 
+    /**
+     * A minority of the fenced group must not take the new epoch from a group at other addresses.
+     */
+    private boolean lacksQuorumForRecoveredGroup() throws IOException {
+        return registry.readGroupEpoch() > 0
+                && registry.findCurrentGroup().isEmpty()
+                && readPeerStatuses(addresses).size() + 1 <= addresses.size() / 2;
+    }
+
     /** An unmounted store looks like a new one, but a peer that is a member has used it. */
     private boolean isStoreUnmounted() throws IOException {
         return registry.isStoreEmpty()
@@ -436,7 +450,7 @@ public final class MemberSupervisor {
 
     private UnusableStateException createAddressMismatch(String owner, GroupDescriptor group) {
         return new UnusableStateException(
-                "%s belongs to the coordinators %s, but this is %s of %s; to change the addresses, run 'spotline coordinator recover' first"
+                "%s belongs to the coordinators %s, but this is %s of %s; to change the addresses, stop those coordinators and run 'spotline coordinator recover' first"
                         .formatted(owner, group.getAddressesList(), settings.address(), addresses));
     }
 

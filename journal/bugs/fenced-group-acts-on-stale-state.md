@@ -1,0 +1,8 @@
+# fenced-group-acts-on-stale-state
+
+- **Found by:** an independent tester (a model) of the operator's tools.
+- **Symptom:** A fenced group that could not reach the store denied its successor's jobs and listed none. When the store returned, its garbage collection could delete their task logs.
+- **Cause:** Both trusted the old group's Raft quorum, but the fence is in the store.
+- **Fix:** The leader probes the decision log before it denies a job, returns a list without unfinished jobs, or deletes task logs. Unfinished jobs are still reported, as stalled by the store: refusing that would hide every outage from `status`. Such a report, and a list that contains one, can be stale in a fenced group.
+- **Cost:** Two store requests for those replies, and no list of only finished jobs during a store outage.
+- **Test:** `StoreOutageTest.deniesNoJobWhileAFenceCouldBeUnnoticed`. The garbage collection has no test.
