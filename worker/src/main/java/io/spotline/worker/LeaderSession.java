@@ -45,6 +45,9 @@ final class LeaderSession implements EventSink {
     private static final int MAX_EVENTS_PER_REPORT = 512;
     private static final int FAILURES_PER_WARNING = 100;
 
+    /** A deposed leader stops inviting within a few leader timeouts. */
+    private static final int DECLINED_LEADER_TIMEOUT_COUNT = 10;
+
     /** The rest of the worker. Called on the worker loop. */
     interface Owner {
         Registration.Builder createRegistration(List<CompletedStages> completedStages);
@@ -55,6 +58,9 @@ final class LeaderSession implements EventSink {
         void handleCommands(LeaderMessage message);
 
         void handleLeaderLoss();
+
+        /** Called when, for 10 leader timeouts, only leaders of earlier epochs have invited it. */
+        void handleEpochRegression();
     }
 
     private final WorkerLoop loop;
@@ -63,6 +69,7 @@ final class LeaderSession implements EventSink {
     private final CrashRecord crashRecord;
     private final List<InetSocketAddress> addresses;
     private final StandbyConnections connections;
+    private final long maxDeclinedInvitationCount;
     private final List<WorkerEvent> pendingEvents = new ArrayList<>();
     private final Set<ControlConnection<WorkerMessage>> refusedConnections = new HashSet<>();
     private @Nullable ControlConnection<WorkerMessage> registeredConnection;
@@ -71,6 +78,7 @@ final class LeaderSession implements EventSink {
     private long highestEpoch;
     private StatePosition resolvedPosition = StatePosition.getDefaultInstance();
     private int failureCount;
+    private int declinedInvitationCount;
 
     LeaderSession(
             WorkerConfig config,
@@ -82,8 +90,12 @@ final class LeaderSession implements EventSink {
         this.crashRecord = crashRecord;
         this.loop = loop;
         this.owner = owner;
-        logs = new LogSender(loop, workerId, this::sendLogBatch);
+        logs = new LogSender(loop, workerId, config.slotCount(), this::sendLogBatch);
         addresses = config.coordinatorAddresses();
+        maxDeclinedInvitationCount =
+                config.leaderTimeout()
+                        .multipliedBy(DECLINED_LEADER_TIMEOUT_COUNT)
+                        .dividedBy(POLL_INTERVAL);
         connections =
                 new StandbyConnections(
                         transport,
@@ -165,6 +177,10 @@ final class LeaderSession implements EventSink {
         long epoch = invitation.getInvitationEpoch();
         if (epoch < highestEpoch) {
             LOG.info("Declining invitationEpoch={}, which is below {}", epoch, highestEpoch);
+            if (registeredConnection == null
+                    && ++declinedInvitationCount > maxDeclinedInvitationCount) {
+                owner.handleEpochRegression();
+            }
         } else if (registeredConnection == null || epoch > invitationEpoch) {
             if (!connection.equals(registeredConnection)) {
                 abandonConnection();
@@ -237,6 +253,7 @@ final class LeaderSession implements EventSink {
             highestEpoch = message.getLeaderEpoch();
             hasLeader = true;
             failureCount = 0;
+            declinedInvitationCount = 0;
             logs.repeatBatches();
         }
         logs.acknowledgeBatches(message.getStoredLogSequence());

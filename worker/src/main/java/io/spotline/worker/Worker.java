@@ -51,6 +51,9 @@ import org.slf4j.LoggerFactory;
 
 /** A running worker. Thread-safe. All its threads are daemons. */
 public final class Worker implements AutoCloseable {
+    /** The logs' last lines are sent when this fraction of a notice remains. */
+    private static final int LOG_MARGIN_DIVISOR = 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final double DEFAULT_DISK_SHARE = 0.8;
     private static final int SLOTS_PER_SERVER_THREAD = 4;
@@ -269,6 +272,9 @@ public final class Worker implements AutoCloseable {
                     noticeDeadlineNanos = OptionalLong.of(deadlineNanos);
                     leaks.forbidRestart();
                     session.reportEvent(WorkerEvent.newBuilder().setNotice(createNotice()));
+                    loop.scheduleAction(
+                            remainingTime.minus(remainingTime.dividedBy(LOG_MARGIN_DIVISOR)),
+                            session.getLogSender()::sendAllTails);
                     loop.scheduleAction(remainingTime, () -> requestStop("the notice expired"));
                     stopIfDrainedWithoutLeader();
                 });
@@ -345,6 +351,14 @@ public final class Worker implements AutoCloseable {
     }
 
     private final class SessionOwner implements LeaderSession.Owner {
+        @Override
+        public void handleEpochRegression() {
+            // The worker's partitions and jobs belong to a history that these coordinators lack.
+            hasFailed = true;
+            requestStop(
+                    "the coordinators have an earlier leader epoch than this worker has seen, so their cluster was restored or created again; start the worker again");
+        }
+
         @Override
         public Registration.Builder createRegistration(List<CompletedStages> completedStages) {
             Registration.Builder registration =

@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_UPLOAD;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.NOTICE;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
@@ -94,6 +95,21 @@ class LeaderSessionTest extends TestCluster {
         // A worker that had accepted the commands would report their epoch.
         assertThat(leader.awaitRegistration().registration().getLeaderEpoch()).isLessThan(9);
         assertThat(first.registration().getRelease()).isEqualTo(Releases.CURRENT);
+    }
+
+    @Test
+    void exitsWithFailureIfOnlyEarlierEpochsInviteIt() throws Exception {
+        Worker worker =
+                startWorker(
+                        configureWorker(leader.getAddress())
+                                .setLeaderTimeout(Duration.ofMillis(300))
+                                .buildConfig());
+        Session session = leader.acceptRegistration(9);
+        leader.setStandbyReply(LeaderMessage.newBuilder().setInvitationEpoch(1));
+        session.connection().close();
+
+        assertThat(assertTimeoutPreemptively(Duration.ofSeconds(60), worker::awaitTermination))
+                .isFalse();
     }
 
     @Test

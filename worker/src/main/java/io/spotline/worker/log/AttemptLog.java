@@ -103,12 +103,19 @@ public final class AttemptLog {
             streamsBySource.values().forEach(AttemptLog::endLastLine);
             isClosed = true;
             hasFailed = isFailure;
-            if (!isFailure) {
-                trimTail(halfBudgetBytes);
-            }
-            unsentLines.addAll(tail);
-            tail.clear();
+            releaseTail();
         }
+        return lineCount > 0;
+    }
+
+    /** Makes the last lines so far due. Returns whether the attempt had any line. */
+    synchronized boolean releaseTail() {
+        if (!hasFailed) {
+            trimTail(halfBudgetBytes);
+        }
+        unsentLines.addAll(tail);
+        tail.clear();
+        tailBytes = 0;
         return lineCount > 0;
     }
 

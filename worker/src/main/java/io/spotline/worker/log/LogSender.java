@@ -7,8 +7,10 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -19,33 +21,59 @@ import java.util.function.Consumer;
 public final class LogSender {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(250);
 
-    /** Beyond this, the oldest batches are not repeated. */
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
+    /** The full logs of four attempts, since a slot has further leased tasks. */
+    private static final long RETAINED_BYTES_PER_SLOT = 1 << 20;
+
+    private static final int MAX_DROPPED_ATTEMPT_COUNT = 1024;
 
     private final WorkerLoop loop;
     private final long workerId;
     private final Consumer<LogBatch> leader;
     private final Set<AttemptLog> logsWithLines = new LinkedHashSet<>();
     private final Deque<LogBatch> retainedBatches = new ArrayDeque<>();
+    private final Set<AttemptLog> openLogs = new LinkedHashSet<>();
+
+    /** Each attempt's last dropped line, whose number tells readers how many lines are omitted. */
+    private final SequencedMap<Long, LogChunk> droppedChunksByAttemptId = new LinkedHashMap<>();
+
+    private final long maxRetainedBytes;
+    private long lastDroppedSequence;
     private long retainedBytes;
     private long lastSequence;
     private boolean isTimerRunning;
 
     /** {@code leader} drops a batch while there is no leader. */
-    public LogSender(WorkerLoop loop, long workerId, Consumer<LogBatch> leader) {
+    public LogSender(WorkerLoop loop, long workerId, int slotCount, Consumer<LogBatch> leader) {
+        maxRetainedBytes = slotCount * RETAINED_BYTES_PER_SLOT;
         this.loop = loop;
         this.workerId = workerId;
         this.leader = leader;
     }
 
     public AttemptLog createLog(TaskSpec spec) {
-        return new AttemptLog(spec, log -> loop.postAction(() -> addLog(log)));
+        AttemptLog log = new AttemptLog(spec, source -> loop.postAction(() -> addLog(source)));
+        openLogs.add(log);
+        return log;
+    }
+
+    /** Sends the last lines so far, because the attempt may not end before its JVM does. */
+    public void sendTail(AttemptLog log) {
+        if (log.releaseTail()) {
+            logsWithLines.add(log);
+            sendLines();
+        }
+    }
+
+    /** Calls {@link #sendTail} for each log that is not closed. */
+    public void sendAllTails() {
+        openLogs.forEach(this::sendTail);
     }
 
     /**
      * Sends the remaining lines at once, so that they reach the leader before the attempt's result.
      */
     public void closeLog(AttemptLog log, boolean isFailure) {
+        openLogs.remove(log);
         if (log.closeLog(isFailure)) {
             logsWithLines.add(log);
             sendLines();
@@ -78,8 +106,8 @@ public final class LogSender {
         if (!chunks.isEmpty()) {
             LogBatch batch =
                     LogBatch.newBuilder().setSequence(++lastSequence).addAllChunks(chunks).build();
-            while (retainedBytes > MAX_RETAINED_BYTES) {
-                removeOldestBatch();
+            while (retainedBytes > maxRetainedBytes) {
+                recordDroppedBatch(removeOldestBatch());
             }
             retainedBatches.add(batch);
             retainedBytes += batch.getSerializedSize();
@@ -87,19 +115,46 @@ public final class LogSender {
         }
     }
 
+    private void recordDroppedBatch(LogBatch batch) {
+        lastDroppedSequence = batch.getSequence();
+        for (LogChunk chunk : batch.getChunksList()) {
+            droppedChunksByAttemptId.putLast(
+                    chunk.getAttemptId(),
+                    chunk.toBuilder()
+                            .clearLines()
+                            .addLines(chunk.getLinesList().getLast())
+                            .build());
+            if (droppedChunksByAttemptId.size() > MAX_DROPPED_ATTEMPT_COUNT) {
+                droppedChunksByAttemptId.pollFirstEntry();
+            }
+        }
+    }
+
     /** Call when a leader has accepted the worker's registration. */
     public void repeatBatches() {
+        if (!droppedChunksByAttemptId.isEmpty()) {
+            leader.accept(
+                    LogBatch.newBuilder()
+                            .setSequence(lastDroppedSequence)
+                            .addAllChunks(droppedChunksByAttemptId.values())
+                            .build());
+        }
         retainedBatches.forEach(leader);
     }
 
     public void acknowledgeBatches(long storedSequence) {
+        if (storedSequence >= lastDroppedSequence) {
+            droppedChunksByAttemptId.clear();
+        }
         while (!retainedBatches.isEmpty()
                 && retainedBatches.element().getSequence() <= storedSequence) {
             removeOldestBatch();
         }
     }
 
-    private void removeOldestBatch() {
-        retainedBytes -= retainedBatches.remove().getSerializedSize();
+    private LogBatch removeOldestBatch() {
+        LogBatch batch = retainedBatches.remove();
+        retainedBytes -= batch.getSerializedSize();
+        return batch;
     }
 }

@@ -493,6 +493,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         } else if (ticket == null || services.slots().removeTask(ticket)) {
             failAsCancelled();
         } else {
+            services.logs().sendTail(log);
             // The engine polls the flag. The later steps are for user code that blocks or loops.
             loop.scheduleAction(INTERRUPT_DELAY, cancellation::interruptThreads);
             loop.scheduleAction(SLOT_REPLACEMENT_DELAY, this::replaceSlotIfOccupied);
@@ -502,6 +503,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
     private void replaceSlotIfOccupied() {
         if (ticket != null && services.slots().abandonTask(ticket)) {
             LOG.warn("Task {} ignores its cancellation", PartitionId.fromKey(spec.getKey()));
+            services.logs().closeLog(log, /* isFailure= */ false);
             services.leaks().scheduleCheck();
         }
     }

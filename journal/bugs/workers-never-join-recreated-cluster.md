@@ -1,0 +1,8 @@
+# workers-never-join-recreated-cluster
+
+- **Found by:** an independent tester (a model) of the operator's tools.
+- **Symptom:** Running workers never registered with a cluster that was restored or created again.
+- **Cause:** They declined every epoch below the highest that they had seen.
+- **Fix:** After 10 leader timeouts with only such invitations, the worker exits with an error, and its service manager starts it without state. A cluster id would not cover a restored backup.
+- **Cost:** None.
+- **Test:** `LeaderSessionTest.exitsWithFailureIfOnlyEarlierEpochsInviteIt`.
