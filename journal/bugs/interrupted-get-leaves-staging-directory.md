@@ -1,10 +1,8 @@
-# interrupted_get_leaves_staging_directory
+# interrupted-get-leaves-staging-directory
 
-- **Severity:** leak (disk space)
-- **Promise:** none explicit; related to O12
-- **Trigger:** SIGTERM during `get`.
-- **Result:** `.staging-UUID` with the partial download stays beside the destination, also after a successful repetition.
-- **Cause (from reading):** OutputReader.java:74 relies on close(), without a shutdown hook; StagingDirectory.java:29 uses a random name.
-- **Runs at 059e595:** 2 of 2 fail; the control passes.
-
-Found by an independent tester (a model) of the operator tools. Open: no fix has been tried.
+- **Found by:** an independent tester (a model) of the operator's tools.
+- **Symptom:** SIGTERM during `get` left `.staging-UUID` beside the destination.
+- **Cause:** Only `close()` deleted it.
+- **Fix:** A shutdown hook renames and deletes it, so that a partly deleted directory cannot be published. SIGKILL still leaves it.
+- **Cost:** None.
+- **Test:** `ClusterDirectoryIT.deletesPartialDownloadAfterSigterm`.

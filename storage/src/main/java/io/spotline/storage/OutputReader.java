@@ -70,6 +70,7 @@ public final class OutputReader {
         }
         Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest);
         try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest, target)) {
+            staging.deleteOnShutdown();
             ParallelTransfers.transferFiles(
                     manifest.files(),
                     file ->

@@ -1,9 +1,13 @@
 package io.spotline.system;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.examples.WordCount;
 import io.spotline.protocol.FreePorts;
+import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
 import io.spotline.system.Launcher.RunningCommand;
@@ -158,5 +162,34 @@ class ClusterDirectoryIT {
         launcher.checkCommand("cluster", "down", "--delete");
 
         assertThat(directory.resolve("results")).isEmptyDirectory();
+    }
+
+    @Test
+    void deletesPartialDownloadAfterSigterm() throws Exception {
+        launcher.checkCommand(
+                "cluster",
+                "up",
+                "--workers=1",
+                "--coordinator-count=1",
+                "--port=" + FreePorts.findPorts(4));
+        Files.writeString(directory.resolve("words.txt"), "a\n");
+        launcher.checkCommand(
+                "submit",
+                Installation.getExamplesJar(),
+                WordCount.class.getName(),
+                "--input=words.txt",
+                "--output=s3://spotline/counts",
+                "--wait");
+        launcher.checkCommand("cluster", "down");
+        launcher.checkCommand("cluster", "up", "--workers=0", "--store-option=--latency=300ms");
+        Path downloads = Files.createDirectory(directory.resolve("downloads"));
+
+        RunningCommand download =
+                launcher.startCommand("get", "s3://spotline/counts", downloads.resolve("counts"));
+        waitUntil("the download begins", () -> !LocalFiles.isAbsentOrEmpty(downloads));
+        download.process().destroy();
+        download.awaitResult();
+
+        assertThat(downloads).isDirectoryNotContaining("glob:**/.*");
     }
 }
