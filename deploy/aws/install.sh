@@ -1,7 +1,7 @@
 #!/bin/bash
-# Turns an Amazon Linux 2023 machine of spotline.yaml into a worker or a coordinator. Never run on AWS.
-# Usage: install.sh worker|coordinator RELEASE_BUCKET
-# Needs AWS_REGION and, on a coordinator, COORDINATOR_OPTIONS and DRIVER_OPTIONS.
+# Turns an Amazon Linux 2023 machine of spotline.yaml into a worker, a coordinator or a client. Never run on AWS.
+# Usage: install.sh worker|coordinator|client RELEASE_BUCKET
+# Needs AWS_REGION and, on a coordinator, OPTIONS_PARAMETER.
 set -euo pipefail
 readonly METADATA_URL=http://169.254.169.254/latest
 role=$1
@@ -14,7 +14,7 @@ print_metadata() {
 }
 
 dnf install --assumeyes java-25-amazon-corretto-devel
-useradd --system spotline
+useradd --system --create-home spotline
 mkdir /etc/spotline
 aws s3 cp "s3://$release_bucket/credentials.tar.gz" - | tar -xz -C /etc/spotline
 chown -R spotline /etc/spotline/credentials
@@ -28,11 +28,17 @@ END
 
 if [[ $role == coordinator ]]; then
   cat >>/etc/spotline/environment <<END
-COORDINATOR_OPTIONS="--address $address:7000 $COORDINATOR_OPTIONS"
-DRIVER_OPTIONS="$DRIVER_OPTIONS"
+ADDRESS=$address
+OPTIONS_PARAMETER=$OPTIONS_PARAMETER
 END
-  systemctl enable --now spotline-coordinator spotline-ec2-driver
-else
+  for service in spotline-coordinator spotline-ec2-driver; do
+    mkdir "/etc/systemd/system/$service.service.d"
+    printf '[Service]\nEnvironmentFile=/etc/spotline/options\n' >"/etc/systemd/system/$service.service.d/options.conf"
+  done
+  systemctl enable spotline-coordinator spotline-ec2-driver
+  # Its first run starts the other two.
+  systemctl enable --now spotline-options
+elif [[ $role == worker ]]; then
   machine_id=$(print_metadata instance-id)
   zone=$(print_metadata placement/availability-zone)
   pool=$(print_metadata instance-life-cycle)

@@ -42,6 +42,9 @@ Parameters:
     Type: Number
     Default: 200
     MinValue: 20
+  ClientType:
+    Type: String
+    Default: t3.medium
   CoordinatorType:
     Type: String
     Default: m7i.xlarge
@@ -118,8 +121,43 @@ Resources:
       GroupId: !Ref SecurityGroup
       SourceSecurityGroupId: !Ref SecurityGroup
       IpProtocol: tcp
-      FromPort: 7000
+      FromPort: 7003
       ToPort: 7003
+  CoordinatorGroup:
+    Type: AWS::EC2::SecurityGroup
+    Properties:
+      GroupDescription: The coordinators of this Spotline cluster
+      VpcId: !Ref Vpc
+  ClientGroup:
+    Type: AWS::EC2::SecurityGroup
+    Properties:
+      GroupDescription: The client of this Spotline cluster
+      VpcId: !Ref Vpc
+  # The REST API, the workers' endpoint and Raft.
+  CoordinatorIngress:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties:
+      GroupId: !Ref CoordinatorGroup
+      SourceSecurityGroupId: !Ref CoordinatorGroup
+      IpProtocol: tcp
+      FromPort: 7000
+      ToPort: 7002
+  WorkerIngress:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties:
+      GroupId: !Ref CoordinatorGroup
+      SourceSecurityGroupId: !Ref SecurityGroup
+      IpProtocol: tcp
+      FromPort: 7001
+      ToPort: 7001
+  ClientIngress:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties:
+      GroupId: !Ref CoordinatorGroup
+      SourceSecurityGroupId: !Ref ClientGroup
+      IpProtocol: tcp
+      FromPort: 7000
+      ToPort: 7000
 
   DataBucket:
     Type: AWS::S3::Bucket
@@ -154,7 +192,34 @@ Resources:
             Resource:
               - !Sub arn:${AWS::Partition}:s3:::${ReleaseBucket}/spotline.tar.gz
               - !Sub arn:${AWS::Partition}:s3:::${ReleaseBucket}/credentials.tar.gz
-  # Workers run submitted code, so they may neither call EC2 nor change the coordinators' state.
+  # For the machines that run submitted code, which also may not call EC2.
+  JobCodePolicy:
+    Type: AWS::IAM::ManagedPolicy
+    Properties:
+      PolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Effect: Deny
+            Action: ["s3:PutObject", "s3:DeleteObject", "s3:DeleteObjectVersion"]
+            Resource:
+              - !Sub ${DataBucket.Arn}/spotline/decisions/*
+              - !Sub ${DataBucket.Arn}/spotline/groups/*
+              - !Sub ${DataBucket.Arn}/spotline/jars/*
+  # AmazonSSMManagedInstanceCore would also grant every parameter of the account.
+  SessionPolicy:
+    Type: AWS::IAM::ManagedPolicy
+    Properties:
+      PolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Effect: Allow
+            Action:
+              - ssm:UpdateInstanceInformation
+              - ssmmessages:CreateControlChannel
+              - ssmmessages:CreateDataChannel
+              - ssmmessages:OpenControlChannel
+              - ssmmessages:OpenDataChannel
+            Resource: "*"
   WorkerRole:
     Type: AWS::IAM::Role
     Properties:
@@ -164,18 +229,17 @@ Resources:
           - Effect: Allow
             Principal: {Service: ec2.amazonaws.com}
             Action: sts:AssumeRole
-      ManagedPolicyArns: [!Ref StoragePolicy]
-      Policies:
-        - PolicyName: protect-coordinator-state
-          PolicyDocument:
-            Version: "2012-10-17"
-            Statement:
-              - Effect: Deny
-                Action: ["s3:PutObject", "s3:DeleteObject", "s3:DeleteObjectVersion"]
-                Resource:
-                  - !Sub ${DataBucket.Arn}/spotline/decisions/*
-                  - !Sub ${DataBucket.Arn}/spotline/groups/*
-                  - !Sub ${DataBucket.Arn}/spotline/jars/*
+      ManagedPolicyArns: [!Ref StoragePolicy, !Ref JobCodePolicy]
+  ClientRole:
+    Type: AWS::IAM::Role
+    Properties:
+      AssumeRolePolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Effect: Allow
+            Principal: {Service: ec2.amazonaws.com}
+            Action: sts:AssumeRole
+      ManagedPolicyArns: [!Ref StoragePolicy, !Ref JobCodePolicy, !Ref SessionPolicy]
   CoordinatorRole:
     Type: AWS::IAM::Role
     Properties:
@@ -185,9 +249,7 @@ Resources:
           - Effect: Allow
             Principal: {Service: ec2.amazonaws.com}
             Action: sts:AssumeRole
-      ManagedPolicyArns:
-        - !Ref StoragePolicy
-        - !Sub arn:${AWS::Partition}:iam::aws:policy/AmazonSSMManagedInstanceCore
+      ManagedPolicyArns: [!Ref StoragePolicy, !Ref SessionPolicy]
       Policies:
         - PolicyName: run-workers
           PolicyDocument:
@@ -220,6 +282,9 @@ Resources:
                   StringEquals:
                     aws:ResourceTag/spotline:worker-of: !Ref AWS::StackName
               - Effect: Allow
+                Action: ssm:GetParameter
+                Resource: !Sub arn:${AWS::Partition}:ssm:${AWS::Region}:${AWS::AccountId}:parameter${Options}
+              - Effect: Allow
                 Action: iam:PassRole
                 Resource: !GetAtt WorkerRole.Arn
               - Effect: Allow
@@ -233,7 +298,7 @@ Resources:
     Condition: HasInputBucket
     Properties:
       PolicyName: read-input
-      Roles: [!Ref WorkerRole, !Ref CoordinatorRole]
+      Roles: [!Ref WorkerRole, !Ref CoordinatorRole, !Ref ClientRole]
       PolicyDocument:
         Version: "2012-10-17"
         Statement:
@@ -250,6 +315,10 @@ Resources:
     Type: AWS::IAM::InstanceProfile
     Properties:
       Roles: [!Ref CoordinatorRole]
+  ClientProfile:
+    Type: AWS::IAM::InstanceProfile
+    Properties:
+      Roles: [!Ref ClientRole]
 
   WorkerTemplate:
     Type: AWS::EC2::LaunchTemplate
@@ -278,6 +347,16 @@ Resources:
             mkdir /opt/spotline
             aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
             /opt/spotline/deploy/aws/install.sh worker ${ReleaseBucket}
+  # The coordinators poll it with update-options.sh, so a stack update needs no new machines.
+  Options:
+    Type: AWS::SSM::Parameter
+    Properties:
+      Name: !Sub /spotline/${AWS::StackName}/options
+      Type: String
+      Value: !Sub |
+        ${MaxSpotWorkers} ${MaxOnDemandWorkers}
+        --store s3://${DataBucket}/spotline
+        --cluster-name ${AWS::StackName} --launch-template ${WorkerTemplate} --subnet ${WorkerSubnet} --instance-types ${SpotTypes} --on-demand-type ${OnDemandType} --on-demand-price ${OnDemandPrice}
   CoordinatorTemplate:
     Type: AWS::EC2::LaunchTemplate
     # A machine needs these routes at its first boot.
@@ -299,13 +378,7 @@ Resources:
             export AWS_REGION=${AWS::Region}
             mkdir /opt/spotline
             aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
-            COORDINATOR_OPTIONS="--store s3://${DataBucket}/spotline --autoscale ${MaxSpotWorkers}"
-            COORDINATOR_OPTIONS+=" --max-on-demand ${MaxOnDemandWorkers}"
-            DRIVER_OPTIONS="--cluster-name ${AWS::StackName} --launch-template ${WorkerTemplate}"
-            DRIVER_OPTIONS+=" --subnet ${WorkerSubnet} --instance-types ${SpotTypes}"
-            DRIVER_OPTIONS+=" --on-demand-type ${OnDemandType} --on-demand-price ${OnDemandPrice}"
-            DRIVER_OPTIONS+=" --max-machines $((${MaxSpotWorkers} + ${MaxOnDemandWorkers}))"
-            export COORDINATOR_OPTIONS DRIVER_OPTIONS
+            export OPTIONS_PARAMETER=${Options}
             /opt/spotline/deploy/aws/install.sh coordinator ${ReleaseBucket}
   Coordinator1:
     Type: AWS::EC2::Instance
@@ -314,7 +387,7 @@ Resources:
         LaunchTemplateId: !Ref CoordinatorTemplate
         Version: "1"
       SubnetId: !Ref CoordinatorSubnet
-      SecurityGroupIds: [!Ref SecurityGroup]
+      SecurityGroupIds: [!Ref CoordinatorGroup]
       PrivateIpAddress: 10.42.0.11
   Coordinator2:
     Type: AWS::EC2::Instance
@@ -323,7 +396,7 @@ Resources:
         LaunchTemplateId: !Ref CoordinatorTemplate
         Version: "1"
       SubnetId: !Ref CoordinatorSubnet
-      SecurityGroupIds: [!Ref SecurityGroup]
+      SecurityGroupIds: [!Ref CoordinatorGroup]
       PrivateIpAddress: 10.42.0.12
   Coordinator3:
     Type: AWS::EC2::Instance
@@ -332,12 +405,46 @@ Resources:
         LaunchTemplateId: !Ref CoordinatorTemplate
         Version: "1"
       SubnetId: !Ref CoordinatorSubnet
-      SecurityGroupIds: [!Ref SecurityGroup]
+      SecurityGroupIds: [!Ref CoordinatorGroup]
       PrivateIpAddress: 10.42.0.13
+  # "spotline submit" runs a job's define method, which must not have the coordinators' role.
+  ClientTemplate:
+    Type: AWS::EC2::LaunchTemplate
+    DependsOn: [InternetRoute, CoordinatorRoutes, S3Endpoint]
+    Properties:
+      LaunchTemplateData:
+        ImageId: !Ref ImageId
+        InstanceType: !Ref ClientType
+        IamInstanceProfile:
+          Arn: !GetAtt ClientProfile.Arn
+        MetadataOptions: {HttpTokens: required}
+        BlockDeviceMappings:
+          - DeviceName: /dev/xvda
+            Ebs: {VolumeType: gp3, VolumeSize: 50, Encrypted: true}
+        UserData:
+          Fn::Base64: !Sub |
+            #!/bin/bash
+            set -euo pipefail
+            export AWS_REGION=${AWS::Region}
+            mkdir /opt/spotline
+            aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
+            /opt/spotline/deploy/aws/install.sh client ${ReleaseBucket}
+  Client:
+    Type: AWS::EC2::Instance
+    Properties:
+      LaunchTemplate:
+        LaunchTemplateId: !Ref ClientTemplate
+        Version: "1"
+      SubnetId: !Ref CoordinatorSubnet
+      SecurityGroupIds: [!Ref ClientGroup]
+      PrivateIpAddress: 10.42.0.20
 
 Outputs:
+  Client:
+    Description: For "aws ssm start-session --target", to submit jobs.
+    Value: !Ref Client
   Coordinator:
-    Description: For "aws ssm start-session --target".
+    Description: For "aws ssm start-session --target", to read logs. Run no job code there.
     Value: !Ref Coordinator1
   DataBucket:
     Description: For inputs and outputs. Its prefix spotline/ is the cluster's store.
