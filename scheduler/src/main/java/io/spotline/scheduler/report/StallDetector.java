@@ -74,8 +74,11 @@ public final class StallDetector {
         for (StageRun stage : job.runningStages) {
             for (Attempt attempt : stage.attempts) {
                 boolean isReadingSource = stage.plan.hasSource() && !attempt.hasFetchedInputs;
+                // An adopted attempt counts as started even while it waits for a slot.
+                boolean hasHeldSlot =
+                        attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
                 if (!attempt.isBlocked
-                        && (attempt.hasStarted || isReadingSource)
+                        && (hasHeldSlot || isReadingSource)
                         && (attempt.task.failures == null
                                 || outbox.getNowMicros() - attempt.progressMicros
                                         >= MIN_RETRY_MICROS)) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
@@ -108,6 +110,25 @@ class StallReportTest {
         cluster.finishStagesBefore(1);
         List.copyOf(cluster.leases).forEach(cluster::startTask);
         assertRunning();
+    }
+
+    @Test
+    void countsNoAdoptedAttemptWithoutASlotAsProgress() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        TaskSpec task = cluster.leases.getFirst().task();
+        cluster.replaceLeader();
+        cluster.registerWorker(
+                cluster.createRegistration(1, 1)
+                        .addTasks(
+                                RunningTask.newBuilder()
+                                        .setAttemptId(task.getAttemptId())
+                                        .setKey(task.getKey())
+                                        .setInputsFetched(true)));
+
+        advanceSeconds(65);
+
+        assertStalled("no progress");
     }
 
     @Test
