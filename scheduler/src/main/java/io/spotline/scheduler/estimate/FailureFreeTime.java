@@ -157,7 +157,7 @@ public final class FailureFreeTime {
                     Math.max(MIN_SECONDS, (endMicros - stage.progress.startMicros) / 1e6);
             double workSeconds = stage.results.computeMicros / 1e6 / slotCount;
             double tailSeconds =
-                    estimateTailSeconds(stage, workSeconds)
+                    estimateTailSeconds(stage, workSeconds, slotCount)
                             * attributedSeconds[index]
                             / durationSeconds;
             sumSeconds +=
@@ -171,14 +171,29 @@ public final class FailureFreeTime {
     }
 
     /** {@code workSeconds} is the time that the stage would take with every slot busy. */
-    private static double estimateTailSeconds(StageRun stage, double workSeconds) {
+    private static double estimateTailSeconds(
+            StageRun stage, double workSeconds, double slotCount) {
         if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_NONE) {
-            // Idle slots would have taken parts of the tasks.
-            return 0;
+            // Idle slots would have taken parts of the tasks, of at least one record each.
+            long recordCount = countInputRecords(stage, slotCount);
+            return recordCount == 0 ? 0 : workSeconds * Math.max(0, slotCount / recordCount - 1);
         }
         return Math.max(
                 TAIL_TASK_FRACTION * stage.results.getMeanTaskMicros() / 1e6,
                 stage.results.maxTaskMicros / 1e6 - workSeconds);
+    }
+
+    /** Stops counting at {@code maxCount}. Returns 0 for a source of files. */
+    private static long countInputRecords(StageRun stage, double maxCount) {
+        long recordCount = stage.plan.getSource().getRangeCount();
+        for (StageRun input : stage.inputs) {
+            for (int index = 0;
+                    index < input.partitions.size() && recordCount < maxCount;
+                    index++) {
+                recordCount += input.partitions.get(index).recordCount;
+            }
+        }
+        return recordCount;
     }
 
     /**

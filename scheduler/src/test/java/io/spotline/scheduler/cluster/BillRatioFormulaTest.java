@@ -15,6 +15,7 @@ class BillRatioFormulaTest {
     private static final long TASK_MICROS = 10_000_000;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
+    private long outputRecordCount = 1000;
 
     @Test
     void includesAWaitForWorkers() {
@@ -42,6 +43,21 @@ class BillRatioFormulaTest {
 
     @Test
     void addsNoTailForDivisibleTasksThatRanWholeOnAShrunkenFleet() {
+        submitDivisibleChainAndShrinkFleet();
+
+        assertFinalRatio(1);
+    }
+
+    @Test
+    void addsTheTailOfADivisibleStageWithFewerRecordsThanSlots() {
+        outputRecordCount = 2;
+        submitDivisibleChainAndShrinkFleet();
+
+        // Without failures, the stages take 2.5 s and 5 s on 4 workers.
+        assertFinalRatio(20.0 / 30);
+    }
+
+    private void submitDivisibleChainAndShrinkFleet() {
         cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
         for (int workerId = 1; workerId <= 4; workerId++) {
             cluster.addWorker(workerId, 1);
@@ -54,8 +70,6 @@ class BillRatioFormulaTest {
                 cluster.removeWorker(workerId);
             }
         }
-
-        assertFinalRatio(1);
     }
 
     @Test
@@ -72,7 +86,7 @@ class BillRatioFormulaTest {
     void countsAWaitBehindAnotherJobAsPartOfTheFailureFreeRun() {
         cluster.addWorker(1, 1);
         cluster.priority = 1;
-        cluster.submitChain(8, 4, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.submitChain(8, 1, 20, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.priority = 0;
         submitChain(1);
         replaceWorker();
@@ -142,6 +156,7 @@ class BillRatioFormulaTest {
                     .setAttemptId(lease.task().getAttemptId())
                     .getPartitionBuilder()
                     .setKey(lease.task().getKey())
+                    .setRecordCount(outputRecordCount)
                     .setComputeMicros(TASK_MICROS)
                     .setObjectId(lease.task().getAttemptId());
             cluster.reportEvent(lease.workerId(), event);

@@ -89,11 +89,14 @@ class ComputeAccountingTest {
                 .getTaskSucceededBuilder()
                 .setAttemptId(task.getAttemptId())
                 .setPartition(createResult(20));
-        cluster.registerWorker(cluster.createRegistration(2, 1).addPartitions(createResult(0)));
+        // The leader cancels an attempt of another kind than its task's.
+        Registration.Builder registration = describeRunningTask(20);
+        registration.getTasksBuilder(0).setPublishesRuns(true);
+        cluster.registerWorker(registration);
 
         cluster.reportEvent(1, lostResult);
 
-        assertTimes(20, 20);
+        assertTimes(20, 0);
     }
 
     @Test
