@@ -11,6 +11,7 @@ import io.spotline.protocol.message.StatePosition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,25 @@ class ComputeTimeTest {
     private static final int TASK_SECONDS = 1000;
 
     @TempDir Path directory;
+
+    /** After a recovery, the last accounting can be older than a wall time that was reported. */
+    @Test
+    void advancesWallTimeWhileANewLeaderAwaitsWorkers() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            String jobId = group.submitJob("output");
+            try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+                worker.tasks.take();
+                group.stopMember(0);
+            }
+            group.startMember(0, Duration.ofHours(1), CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT);
+            double wallSeconds = group.getJob(jobId).getWallSeconds();
+
+            waitUntil(
+                    "the wall time advances",
+                    () -> group.getJob(jobId).getWallSeconds() > wallSeconds);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -29,6 +29,13 @@ final class JobReporter {
     private static final double MICROS_PER_SECOND = 1e6;
     private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ACCOUNTING_TIMEOUT = Duration.ofMillis(250);
+
+    /**
+     * Exceeds the accounting interval, so that the next leader's clock starts after a reported
+     * time.
+     */
+    private static final double MAX_WALL_LAG_SECONDS = 2;
+
     private static final String STORE_STALL_REASON = "the object store is unreachable";
 
     private final Leader leader;
@@ -140,6 +147,8 @@ final class JobReporter {
                         .mapToDouble(
                                 retained -> retained.getRecord().getAccounting().getWallSeconds())
                         .reduce(accounting.getWallSeconds(), Math::max);
+        // A new leader makes no accounting record while it awaits the workers.
+        wallSeconds = Math.max(wallSeconds, report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
         return logged.setWallSeconds(wallSeconds)
                 .setAccountedWallSeconds(accounting.getWallSeconds())
                 .setFleetSlotSeconds(accounting.getFleetSlotSeconds())
