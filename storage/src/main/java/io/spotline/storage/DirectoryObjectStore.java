@@ -82,7 +82,7 @@ final class DirectoryObjectStore implements ObjectStore {
     /** A file system has no conditional unlink, so the comparison is a separate step. */
     @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
-        if (LocalFiles.isCurrentVersion(object)) {
+        if (LocalInputs.findEquivalentEtag(object).isPresent()) {
             deleteObject(object.uri());
         }
     }
@@ -106,10 +106,10 @@ final class DirectoryObjectStore implements ObjectStore {
     @Override
     public void close() {}
 
-    static void checkVersion(ObjectInfo object) throws IOException {
-        if (!LocalFiles.isCurrentVersion(object)) {
-            throw new ObjectChangedException(object.uri(), null);
-        }
+    /** Returns the file's current ETag, which can differ from that of {@code object}. */
+    static String checkVersion(ObjectInfo object) throws IOException {
+        return LocalInputs.findEquivalentEtag(object)
+                .orElseThrow(() -> new ObjectChangedException(object.uri(), null));
     }
 
     /** Like {@link #putIfAbsent}, with the bytes of {@code input}. */
@@ -180,11 +180,12 @@ final class DirectoryObjectStore implements ObjectStore {
     /** Compares the file's version after every read, because a file can be modified in place. */
     private static final class PinnedFileStream extends RangeInputStream {
         private final FileChannel channel;
+        private String currentEtag;
 
         PinnedFileStream(ObjectInfo object, Path file, long startOffset, long endOffset)
                 throws IOException {
             super(object, startOffset, endOffset);
-            checkVersion(object);
+            currentEtag = checkVersion(object);
             try {
                 channel = FileChannel.open(file);
             } catch (NoSuchFileException e) {
@@ -194,12 +195,19 @@ final class DirectoryObjectStore implements ObjectStore {
 
         @Override
         int readAt(long objectOffset, byte[] buffer, int offset, int length) throws IOException {
-            ByteBuffer target = ByteBuffer.wrap(buffer, offset, length);
             return runOperation(
                     object.uri(),
                     _ -> {
-                        int byteCount = channel.read(target, objectOffset);
-                        checkVersion(object);
+                        int byteCount;
+                        String previousEtag;
+                        // Bytes read between two ETags can be from an edit that was reverted.
+                        do {
+                            previousEtag = currentEtag;
+                            byteCount =
+                                    channel.read(
+                                            ByteBuffer.wrap(buffer, offset, length), objectOffset);
+                            currentEtag = checkVersion(object);
+                        } while (!currentEtag.equals(previousEtag));
                         if (byteCount < 0) {
                             throw new ObjectChangedException(object.uri(), null);
                         }

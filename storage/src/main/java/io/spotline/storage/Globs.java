@@ -86,16 +86,16 @@ public final class Globs {
             }
         }
         List<ObjectInfo> objects = new ArrayList<>();
+        LocalInputs localInputs = new LocalInputs(store);
         for (ObjectInfo object : expansion.matches.values()) {
             checkRegularFile(object);
-            objects.add(StorageUris.isS3Uri(object.uri()) ? object : pinInputFile(object.uri()));
+            objects.add(
+                    StorageUris.isS3Uri(object.uri())
+                            ? object
+                            : DirectoryObjectStore.runOperation(
+                                    object.uri(), localInputs::pinFile));
         }
         return List.copyOf(objects);
-    }
-
-    private static ObjectInfo pinInputFile(String uri) throws IOException {
-        return DirectoryObjectStore.runOperation(uri, LocalFiles::findInputFile)
-                .orElseThrow(() -> new ObjectNotFoundException(uri, null));
     }
 
     static void checkRegularFile(ObjectInfo object) throws StorageException {

@@ -26,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 /** File system operations with the durability and versioning of an object store. */
 public final class LocalFiles {
     private static final int MAX_DELETE_PASS_COUNT = 5;
-    private static final String CHANGE_TIME_SEPARATOR = "/";
 
     private LocalFiles() {}
 
@@ -38,8 +37,8 @@ public final class LocalFiles {
         return findFile(file, /* includesChangeTime= */ false);
     }
 
-    private static Optional<ObjectInfo> findFile(Path file, boolean includesChangeTime)
-            throws IOException {
+    /** With {@code includesChangeTime}, the ETag ends in {@code /LINK_COUNT/CHANGE_TIME}. */
+    static Optional<ObjectInfo> findFile(Path file, boolean includesChangeTime) throws IOException {
         Map<String, Object> attributes;
         try {
             attributes =
@@ -71,38 +70,13 @@ public final class LocalFiles {
                         + '"';
         if (includesChangeTime) {
             var changeTime = (FileTime) Objects.requireNonNull(attributes.get("ctime"));
-            etag =
-                    String.join(
-                            CHANGE_TIME_SEPARATOR,
-                            etag,
-                            String.valueOf(attributes.get("nlink")),
-                            Long.toHexString(changeTime.to(TimeUnit.NANOSECONDS)));
+            etag +=
+                    "/"
+                            + attributes.get("nlink")
+                            + "/"
+                            + Long.toHexString(changeTime.to(TimeUnit.NANOSECONDS));
         }
         return Optional.of(new ObjectInfo(StorageUris.formatFileUri(file), length, etag));
-    }
-
-    /**
-     * Like {@link #findFile}, for a file that others can edit in place and give its old
-     * modification time. The ETag also has the link count and the change time, which nobody can
-     * restore.
-     */
-    static Optional<ObjectInfo> findInputFile(Path file) throws IOException {
-        return findFile(file, /* includesChangeTime= */ true);
-    }
-
-    /** Returns whether {@code version}, from either method above, is still the file's version. */
-    static boolean isCurrentVersion(ObjectInfo version) throws IOException {
-        List<String> pinnedParts = List.of(version.etag().split(CHANGE_TIME_SEPARATOR, -1));
-        ObjectInfo current =
-                findFile(StorageUris.getPath(version.uri()), pinnedParts.size() > 1).orElse(null);
-        if (current == null || current.length() != version.length()) {
-            return false;
-        }
-        List<String> parts = List.of(current.etag().split(CHANGE_TIME_SEPARATOR, -1));
-        // Adding or removing a hard link sets the change time, as the cleanup of an output does.
-        return parts.equals(pinnedParts)
-                || (parts.getFirst().equals(pinnedParts.getFirst())
-                        && !parts.get(1).equals(pinnedParts.get(1)));
     }
 
     /**

@@ -1,0 +1,142 @@
+package io.spotline.storage;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pins local input files, which others can edit in place and give their old modification time.
+ *
+ * <p>The ETag is {@code VERSION/LINK_COUNT/CHANGE_TIME[/XXH3]}, where {@code VERSION} is the ETag
+ * of {@link LocalFiles#findFile}. Nobody can restore the change time, but {@code chmod} and hard
+ * links also set it. A file with another change time is therefore current if it still has its
+ * digest.
+ */
+final class LocalInputs {
+    /** Bounds the bytes that pinning one glob reads, because a submission waits for it. */
+    static final long MAX_HASHED_BYTES = 256L << 20;
+
+    private static final String SEPARATOR = "/";
+    private static final int MAX_VERIFIED_VERSION_COUNT = 100_000;
+    private static final int BUFFER_BYTES = 1 << 16;
+    // Pairs of a pinned and a later ETag with equal content, so that a process hashes a file once.
+    private static final Set<List<String>> verifiedVersions = ConcurrentHashMap.newKeySet();
+
+    private final ObjectStore store;
+    private final Map<Path, Map<Path, String>> digestsByOutputDirectory = new HashMap<>();
+    private long remainingBytes = MAX_HASHED_BYTES;
+
+    LocalInputs(ObjectStore store) {
+        this.store = store;
+    }
+
+    ObjectInfo pinFile(Path file) throws IOException {
+        ObjectInfo version =
+                LocalFiles.findFile(file, /* includesChangeTime= */ true)
+                        .orElseThrow(
+                                () ->
+                                        new ObjectNotFoundException(
+                                                StorageUris.formatFileUri(file), null));
+        String digest;
+        if (version.length() <= remainingBytes) {
+            remainingBytes -= version.length();
+            digest = computeDigest(file);
+        } else {
+            digest = findManifestDigest(file);
+        }
+        return digest == null
+                ? version
+                : new ObjectInfo(
+                        version.uri(), version.length(), version.etag() + SEPARATOR + digest);
+    }
+
+    /**
+     * Returns the file's current ETag, or empty if the file is no longer the version {@code
+     * pinned}, which is from {@link #pinFile} or {@link LocalFiles#findFile}.
+     */
+    static Optional<String> findEquivalentEtag(ObjectInfo pinned) throws IOException {
+        Path file = StorageUris.getPath(pinned.uri());
+        List<String> pinnedParts = List.of(pinned.etag().split(SEPARATOR, -1));
+        ObjectInfo current = LocalFiles.findFile(file, pinnedParts.size() > 1).orElse(null);
+        if (current == null || current.length() != pinned.length()) {
+            return Optional.empty();
+        }
+        List<String> parts = List.of(current.etag().split(SEPARATOR, -1));
+        List<String> etags = List.of(pinned.etag(), current.etag());
+        if (parts.equals(pinnedParts.subList(0, parts.size()))
+                || verifiedVersions.contains(etags)) {
+            return Optional.of(current.etag());
+        }
+        if (!parts.getFirst().equals(pinnedParts.getFirst())
+                || pinnedParts.size() <= parts.size()
+                || !pinnedParts.getLast().equals(computeDigest(file))) {
+            return Optional.empty();
+        }
+        if (verifiedVersions.size() >= MAX_VERIFIED_VERSION_COUNT) {
+            verifiedVersions.clear();
+        }
+        verifiedVersions.add(etags);
+        // The digest proves nothing if the file changed while it was read.
+        return findEquivalentEtag(pinned);
+    }
+
+    /** The cleanup after a commit removes a hard link of each part, possibly during a later job. */
+    private @Nullable String findManifestDigest(Path file) {
+        for (Path directory = file.getParent();
+                directory != null;
+                directory = directory.getParent()) {
+            String digest =
+                    digestsByOutputDirectory
+                            .computeIfAbsent(directory, this::readManifestDigests)
+                            .get(file);
+            if (digest != null) {
+                return digest;
+            }
+        }
+        return null;
+    }
+
+    private Map<Path, String> readManifestDigests(Path directory) {
+        Map<Path, String> digestsByFile = new HashMap<>();
+        try {
+            for (OutputManifest.Entry entry :
+                    OutputManifest.findManifest(store, StorageUris.formatFileUri(directory))
+                            .map(OutputManifest::files)
+                            .orElse(List.of())) {
+                if (entry.xxh3() != null) {
+                    digestsByFile.put(directory.resolve(entry.path()), entry.xxh3());
+                }
+            }
+        } catch (IOException _) {
+            // Without a digest, every change of the change time counts as a modification.
+        }
+        return digestsByFile;
+    }
+
+    /** Returns null for a deleted or unreadable file, which the task that opens it reports. */
+    private static @Nullable String computeDigest(Path file) throws IOException {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (InputStream input = Files.newInputStream(file)) {
+            for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
+                hash.putBytes(buffer, 0, byteCount);
+            }
+        } catch (NoSuchFileException | AccessDeniedException _) {
+            return null;
+        }
+        return HexFormat.of().toHexDigits(hash.getAsLong());
+    }
+}
