@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.system.jobs.ShellPipeJob;
 import java.nio.file.Files;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -40,10 +41,32 @@ class RunCleanupIT extends WorkerFaultFixture {
         assertThat(cluster.readOutput().lines()).containsExactly("0", "1");
     }
 
-    private Launcher.RunningCommand startRun(String script) throws Exception {
+    @Test
+    void runsNoTaskOfAnInterruptedJob() throws Exception {
+        startCluster();
+        String state = "--state-directory=" + directory.resolve("state");
+        Launcher.RunningCommand run =
+                startRun(
+                        "test -e \"$0/interrupted\" && touch \"$0/repeated\" && exec cat; touch \"$0/started\"; exec sleep 600",
+                        state);
+        try {
+            waitUntil("the command runs", () -> Files.exists(getControlFile("started")));
+        } finally {
+            run.process().destroy();
+        }
+        run.awaitResult();
+        Files.createFile(getControlFile("interrupted"));
+
+        startRun("sed s/^/new/", state).awaitResult().expectExitCode(0);
+
+        assertThat(getControlFile("repeated")).doesNotExist();
+        assertThat(cluster.readOutput().lines()).containsExactly("new0", "new1");
+    }
+
+    private Launcher.RunningCommand startRun(String script, String... options) throws Exception {
         Launcher launcher = new Launcher(directory);
         cluster.getStoreVariables().forEach(launcher::setVariable);
-        return launcher.startCommand(
+        return launcher.startCommand(Stream.concat(Stream.of(
                 "run",
                 cluster.jobsJar,
                 ShellPipeJob.class.getName(),
@@ -53,6 +76,6 @@ class RunCleanupIT extends WorkerFaultFixture {
                 "--output=" + OUTPUT_URI,
                 "--workers=2",
                 "--worker-memory=512m",
-                "--timeout=120s");
+                "--timeout=120s"), Stream.of(options)).toArray());
     }
 }

@@ -189,6 +189,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts all processes and, unless the group is remote, waits until they have joined it. */
     public void startProcesses(ClusterConfig config) throws IOException, InterruptedException {
+        startServers(config);
+        startWorkers(config);
+    }
+
+    /** The first half of {@link #startProcesses}: all but the workers, without waiting. */
+    public void startServers(ClusterConfig config) throws IOException {
         if (config.hasDriver) {
             market.createMarket();
         }
@@ -198,6 +204,10 @@ public final class LocalCluster implements AutoCloseable {
         for (int coordinatorIndex : descriptor.localCoordinatorIndexes()) {
             startCoordinator(coordinatorIndex);
         }
+    }
+
+    /** The second half of {@link #startProcesses}, which waits until all processes have joined. */
+    public void startWorkers(ClusterConfig config) throws IOException, InterruptedException {
         for (int index = 0; index < config.workerCount; index++) {
             startWorker(config.firstSlot + index);
         }

@@ -126,10 +126,12 @@ final class RunCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         try (LocalCluster cluster = clusterOptions.createCluster(config);
                 ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
-            cluster.startProcesses(config);
+            cluster.startServers(config);
             if (state != null) {
-                state.cancelInterruptedJobs(client);
+                // With a worker, such a job could finish and publish its output first.
+                state.cancelInterruptedJobs(cluster, client);
             }
+            cluster.startWorkers(config);
             JobReport report;
             try (TraceRun run = new TraceRun(cluster, client, trace, timeScale)) {
                 report = run.submitJob(submission);
