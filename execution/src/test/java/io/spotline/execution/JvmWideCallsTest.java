@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.protocol.message.JobStart;
 import java.beans.Statement;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -105,9 +107,45 @@ class JvmWideCallsTest {
         }
     }
 
+    public static final class FieldAccess implements Callable<Object> {
+        @Override
+        public Object call() throws Exception {
+            Locale.class.getDeclaredField("defaultFormatLocale").setAccessible(true);
+            return true;
+        }
+    }
+
+    public static final class ArrayAccess implements Callable<Object> {
+        @Override
+        public Object call() {
+            AccessibleObject.setAccessible(Locale.class.getDeclaredFields(), true);
+            return true;
+        }
+    }
+
+    public static final class PrivateLookup implements Callable<Object> {
+        @Override
+        public Object call() throws Exception {
+            return MethodHandles.privateLookupIn(Locale.class, MethodHandles.lookup());
+        }
+    }
+
+    public static final class UnsafeAccess implements Callable<Object> {
+        @Override
+        public Object call() throws Exception {
+            Class<?> type = Class.forName("sun.misc.Unsafe");
+            Field instance = type.getDeclaredField("theUnsafe");
+            instance.trySetAccessible();
+            return type.getMethod("staticFieldBase", Field.class)
+                    .invoke(instance.get(null), Locale.class.getDeclaredField("defaultLocale"));
+        }
+    }
+
     public static final class HarmlessReflection implements Callable<Object> {
         @Override
         public Object call() throws Exception {
+            Setters.class.getDeclaredConstructor().setAccessible(true);
+            String.class.getMethod("length").trySetAccessible();
             StringBuilder text = StringBuilder.class.getConstructor(String.class).newInstance("a");
             // The branches and the handler need stack map frames.
             for (String name : List.of("append", "absent")) {
@@ -133,6 +171,10 @@ class JvmWideCallsTest {
         "Handle, calls java.util.Locale.setDefault by reflection",
         "CallerSensitiveHandle, by reflection",
         "LoaderConstruction, calls java.net.URLClassLoader.<init> by reflection",
+        "FieldAccess, private access to .*Locale.defaultFormatLocale",
+        "ArrayAccess, private access to .*Locale",
+        "PrivateLookup, private access to class java.util.Locale",
+        "UnsafeAccess, calls sun.misc.Unsafe.staticFieldBase by reflection",
         "ClassDefinition, defineClass",
         "BeanStatement, refers to java.beans.Statement.<init>",
         "PropertiesAccess, refers to java.lang.System.getProperties"

@@ -147,6 +147,19 @@ class JvmStateIT extends WorkerFaultFixture {
     }
 
     @Test
+    void separatesAJobThatRestoresAPrivateFieldOfTheJdk() throws Exception {
+        startCluster();
+        Submission otherJob = submitHeldAction(Action.NONE, 1);
+
+        Submission changingJob = submitAction(Action.CHANGE_FIELD_AND_RESTORE, 1);
+
+        awaitLogMessage(changingJob, "gets private access to");
+        releaseAction(Action.NONE);
+        assertOutput(otherJob, DEFAULT_LINE);
+        assertOutput(changingJob, "1,5");
+    }
+
+    @Test
     void publishesNoRunAfterAChangeByReflection() throws Exception {
         cluster = new TestCluster(directory, getClass().getSimpleName(), 3, 2);
         awaitWorkerCount(3);

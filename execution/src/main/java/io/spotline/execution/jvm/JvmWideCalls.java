@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 
 /** Recognizes the JDK's methods that change the whole JVM, or fill a registry once per JVM. */
 public final class JvmWideCalls {
+    private static final String SET_ACCESSIBLE_PATTERN = "setAccessible|trySetAccessible";
     private static final Map<String, Pattern> METHOD_PATTERNS_BY_CLASS =
             Map.ofEntries(
                     // These call a method that their arguments name.
@@ -61,6 +62,17 @@ public final class JvmWideCalls {
                     Pattern.compile(
                             "bind|find(Static|Virtual|Special|Constructor)|unreflect(Special|Constructor)?"));
 
+    /** These give access to a private member, which {@link ReflectionGuard} also checks. */
+    private static final Map<String, Pattern> ACCESS_PATTERNS_BY_CLASS =
+            Map.ofEntries(
+                    createEntry("java.lang.reflect.AccessibleObject", SET_ACCESSIBLE_PATTERN),
+                    createEntry("java.lang.reflect.Executable", SET_ACCESSIBLE_PATTERN),
+                    createEntry("java.lang.reflect.Constructor", SET_ACCESSIBLE_PATTERN),
+                    createEntry("java.lang.reflect.Method", SET_ACCESSIBLE_PATTERN),
+                    createEntry("java.lang.reflect.Field", SET_ACCESSIBLE_PATTERN),
+                    createEntry("java.lang.invoke.MethodHandles", "privateLookupIn"),
+                    createEntry("sun.misc.Unsafe", "objectFieldOffset|staticField(Base|Offset)"));
+
     private JvmWideCalls() {}
 
     private static Map.Entry<String, Pattern> createEntry(String className, String methodPattern) {
@@ -88,13 +100,21 @@ public final class JvmWideCalls {
     }
 
     static boolean isReflection(MemberRefEntry member) {
+        return isReflection(getClassName(member), member.name().stringValue());
+    }
+
+    static boolean isPrivateAccess(MemberRefEntry member) {
         return matchesMethod(
-                REFLECTION_PATTERNS_BY_CLASS, getClassName(member), member.name().stringValue());
+                ACCESS_PATTERNS_BY_CLASS, getClassName(member), member.name().stringValue());
     }
 
     static boolean isJvmWideOrReflection(String className, String methodName) {
-        return isJvmWide(className, methodName)
-                || matchesMethod(REFLECTION_PATTERNS_BY_CLASS, className, methodName);
+        return isJvmWide(className, methodName) || isReflection(className, methodName);
+    }
+
+    private static boolean isReflection(String className, String methodName) {
+        return matchesMethod(REFLECTION_PATTERNS_BY_CLASS, className, methodName)
+                || matchesMethod(ACCESS_PATTERNS_BY_CLASS, className, methodName);
     }
 
     private static boolean isJvmWide(MemberRefEntry member) {

@@ -1,6 +1,7 @@
 package io.spotline.execution.jvm;
 
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.Attributes;
@@ -21,13 +22,15 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Modifier;
 import java.util.Optional;
 
 /**
  * Detects a JVM-wide call by reflection before it runs. A job's classes call this class before each
- * reflective invocation and after each lookup of a method handle, so reflection on other methods
- * needs no dedicated JVM.
+ * reflective invocation or access to a private member, and after each lookup of a method handle, so
+ * reflection on other members needs no dedicated JVM.
  */
 public final class ReflectionGuard {
     /** Implemented by the loader of the guarded classes. */
@@ -41,6 +44,7 @@ public final class ReflectionGuard {
             MethodTypeDesc.of(CD_void, ClassDesc.of(Executable.class.getName()));
     private static final MethodTypeDesc CHECK_HANDLE_TYPE =
             MethodTypeDesc.of(CD_void, CD_MethodHandle);
+    private static final MethodTypeDesc CHECK_ACCESS_TYPE = MethodTypeDesc.of(CD_void, CD_Object);
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -87,6 +91,15 @@ public final class ReflectionGuard {
         if (!(element instanceof InvokeInstruction call
                 && JvmWideCalls.isReflection(call.method()))) {
             code.with(element);
+        } else if (JvmWideCalls.isPrivateAccess(call.method())) {
+            // The target is the last operand, or precedes a flag or a lookup.
+            if (call.name().equalsString("setAccessible")
+                    || call.name().equalsString("privateLookupIn")) {
+                code.dup2().pop();
+            } else {
+                code.dup();
+            }
+            code.invokestatic(GUARD_CLASS, "checkAccess", CHECK_ACCESS_TYPE).with(call);
         } else if (call.name().equalsString("invoke")) {
             // Copies the method from below the receiver and the arguments.
             code.dup2_x1().pop2().dup_x2();
@@ -119,6 +132,40 @@ public final class ReflectionGuard {
         }
         if (isJvmWide(target)) {
             announceCall(STACK_WALKER.getCallerClass(), describeMember(target));
+        }
+    }
+
+    /**
+     * Called by a job's class before it gets private access to {@code target}: a member, an array
+     * of members, or a class.
+     */
+    public static void checkAccess(Object target) {
+        Object[] targets = target instanceof Object[] array ? array : new Object[] {target};
+        for (Object element : targets) {
+            if (isJdkInternal(element)) {
+                announceAccess(STACK_WALKER.getCallerClass(), element);
+            }
+        }
+    }
+
+    private static boolean isJdkInternal(Object target) {
+        if (!(target instanceof Member member)) {
+            return target instanceof Class<?> type && isJdkClass(type);
+        }
+        // Libraries use Unsafe on their own classes. Its methods that locate a field are checked.
+        return isJdkClass(member.getDeclaringClass())
+                && !member.getDeclaringClass().getName().equals("sun.misc.Unsafe")
+                && (member instanceof Field || !Modifier.isPublic(member.getModifiers()));
+    }
+
+    private static boolean isJdkClass(Class<?> type) {
+        ClassLoader loader = type.getClassLoader();
+        return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
+    }
+
+    private static void announceAccess(Class<?> caller, Object target) {
+        if (caller.getClassLoader() instanceof Listener listener) {
+            listener.announceJvmWideCall(caller.getName() + " gets private access to " + target);
         }
     }
 

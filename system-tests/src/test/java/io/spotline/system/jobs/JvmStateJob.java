@@ -5,6 +5,10 @@ import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import javax.management.modelmbean.ModelMBeanInfoSupport;
+import javax.management.modelmbean.ModelMBeanOperationInfo;
+import javax.management.modelmbean.RequiredModelMBean;
+import java.lang.reflect.Method;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +37,7 @@ public final class JvmStateJob implements Job {
         NONE,
         CHANGE_IN_DEFINE,
         CHANGE_IN_TASK_AND_RESTORE,
+        CHANGE_FIELD_AND_RESTORE,
         CHANGE_BY_REFLECTION,
         CHANGE_BY_REFLECTION_AND_WAIT,
         CHANGE_BY_REFLECTION_AND_RESTORE,
@@ -85,11 +90,31 @@ public final class JvmStateJob implements Job {
         }
     }
 
-    /** Calls no setter, so only the comparison of the settings detects the change. */
-    private static void changeLocaleByReflection() throws ReflectiveOperationException {
+    /** The JDK calls the setter, so only the comparison of the settings detects the change. */
+    private static void changeLocaleByReflection() throws Exception {
+        Method setter = Locale.class.getMethod("setDefault", Locale.Category.class, Locale.class);
+        ModelMBeanOperationInfo[] operations = {new ModelMBeanOperationInfo("", setter)};
+        RequiredModelMBean bean =
+                new RequiredModelMBean(
+                        new ModelMBeanInfoSupport(
+                                Locale.class.getName(), "", null, null, operations, null));
+        bean.setManagedResource(Locale.ROOT, "ObjectReference");
+        bean.invoke(
+                setter.getName(),
+                new Object[] {Locale.Category.FORMAT, Locale.GERMANY},
+                new String[] {Locale.Category.class.getName(), Locale.class.getName()});
+    }
+
+    private static String formatWithChangedField() throws ReflectiveOperationException {
         Field field = Locale.class.getDeclaredField("defaultFormatLocale");
         field.setAccessible(true);
+        Object previous = field.get(null);
         field.set(null, Locale.GERMANY);
+        try {
+            return String.format("%.1f", 1.5);
+        } finally {
+            field.set(null, previous);
+        }
     }
 
     private static String performAction(Action action, Path control) throws Exception {
@@ -98,6 +123,9 @@ public final class JvmStateJob implements Job {
             case CHANGE_IN_TASK_AND_RESTORE -> {
                 return Settings.describeChangedState();
             }
+            case CHANGE_FIELD_AND_RESTORE -> {
+ return formatWithChangedField();
+}
             case CHANGE_BY_REFLECTION -> changeLocaleByReflection();
             case CHANGE_BY_REFLECTION_AND_WAIT -> {
                 changeLocaleByReflection();
