@@ -51,6 +51,16 @@ public interface TaskEnvironment {
     }
 
     /**
+     * Counts {@code byteCount} bytes outside the scratch directory in the disk budget, and returns
+     * the action that releases them, which may run after the attempt.
+     *
+     * @throws IOException if they exceed the budget
+     */
+    default Runnable reserveDiskBytes(long byteCount) throws IOException {
+        return () -> {};
+    }
+
+    /**
      * Returns where the side files of input {@code inputIndex} stay from job to job, or null if
      * they stay only for this job. If the source has them already, the input can have no segments.
      */

@@ -11,6 +11,7 @@ import io.spotline.execution.task.TaskContext;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,8 +33,8 @@ interface BroadcastTable<V> {
 
     /** A table that tasks share. */
     interface Shared<V> {
-        /** Returns a view that fails {@code task} if it finds damage. */
-        BroadcastTable<V> openView(TaskContext task);
+        /** Returns a view that fails {@code task} if it finds damage; null after the table's release. */
+        @Nullable BroadcastTable<V> openView(TaskContext task);
     }
 
     /**
@@ -53,17 +54,13 @@ interface BroadcastTable<V> {
         Function<V, EntryBuilder> encodeRow = row -> keyEncoder.encodeEntry(row, codec);
         if (!context.hasPartitionedTable()) {
             long maxHeapBytes = task.getEnvironment().getMemoryBudgetBytes() / 2;
-            return context.getSharedTable(
-                            key,
-                            () ->
-                                    buildTable(
-                                            context,
-                                            key.getLayout(),
-                                            codec,
-                                            encodeRow,
-                                            maxHeapBytes,
-                                            Arena::ofAuto))
-                    .openView(task);
+            Supplier<Shared<V>> buildShared =
+                    () -> buildTable(context, key.getLayout(), codec, encodeRow, maxHeapBytes);
+            BroadcastTable<V> view;
+            do {
+                view = context.getSharedTable(key, buildShared).openView(task);
+            } while (view == null);
+            return view;
         }
         if (!ResponseCodec.isUsedBy(task)) {
             return buildTaskTable(context, key.getLayout(), codec, encodeRow);
@@ -99,14 +96,13 @@ interface BroadcastTable<V> {
         return response instanceof ResponseCodec.AbsentKey ? List.of() : List.of((V) response);
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The task closes the arena.
     private static <V> BroadcastTable<V> buildTaskTable(
             OperatorContext context,
             EntryLayout layout,
             Codec<V> codec,
             Function<V, EntryBuilder> encodeEntry) {
         TaskContext task = context.task();
-        return buildTable(
+        Shared<V> table = buildTable(
                         new OperatorContext(
                                 task,
                                 context.name(),
@@ -116,13 +112,11 @@ interface BroadcastTable<V> {
                         layout,
                         codec,
                         encodeEntry,
-                        task.getEnvironment().getMemoryBudgetBytes() / 8,
-                        () -> {
-                            Arena arena = Arena.ofShared();
-                            task.registerResource(arena::close);
-                            return arena;
-                        })
-                .openView(task);
+                        task.getEnvironment().getMemoryBudgetBytes() / 8);
+        if (table instanceof MappedTable<V> mappedTable) {
+            task.registerResource(mappedTable::releaseResources);
+        }
+        return Objects.requireNonNull(table.openView(task));
     }
 
     private static long estimateRowBytes(Object row) {
@@ -134,8 +128,7 @@ interface BroadcastTable<V> {
             EntryLayout layout,
             Codec<V> codec,
             Function<V, EntryBuilder> encodeEntry,
-            long maxHeapBytes,
-            Supplier<Arena> createArena) {
+            long maxHeapBytes) {
         EntrySorter sorter = new EntrySorter(context.task(), layout);
         long[] heapBytes = {0};
         // The key function runs on each worker, so it must not count.
@@ -169,7 +162,7 @@ interface BroadcastTable<V> {
                     layout,
                     sorter,
                     codec,
-                    createArena.get());
+                    context.task().getEnvironment());
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }

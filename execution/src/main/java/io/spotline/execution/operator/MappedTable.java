@@ -27,14 +27,17 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import io.spotline.execution.TaskEnvironment;
 
 /**
  * A table that is too large for the heap: sorted entries in one mapped file, and the prefix, end
  * offset and checksums of each in another. Every lookup verifies what it uses. The files are
- * deleted at once and live as long as the arena.
+ * deleted at once, and count in the disk budget until its owner and all its tasks have released it.
  */
-final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.Verified {
+final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.Verified, BroadcastCache.Releasable {
     private static final int PREFIX_WORD = 0;
     private static final int END_OFFSET_WORD = 1;
     private static final int CHECKSUM_WORD = 2;
@@ -48,6 +51,10 @@ final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.V
     private final MemorySegment entries;
     private final MemorySegment index;
     private final long entryCount;
+    private final Arena arena = Arena.ofShared();
+    private final Runnable releaseDiskBytes;
+    // One for the owner, and one for each view.
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile boolean isDamaged;
 
     MappedTable(
@@ -56,7 +63,7 @@ final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.V
             EntryLayout layout,
             EntrySorter sorter,
             Codec<V> codec,
-            Arena arena)
+            TaskEnvironment environment)
             throws IOException {
         long endOffset = 0;
         long writtenCount = 0;
@@ -84,22 +91,40 @@ final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.V
         }
         this.layout = layout;
         this.codec = codec;
-        this.entries = PartitionFile.mapFile(entryFile, arena);
-        this.index = PartitionFile.mapFile(indexFile, arena);
         this.entryCount = writtenCount;
-        Files.delete(entryFile);
-        Files.delete(indexFile);
-        if (entries.byteSize() != endOffset
-                || index.byteSize() != entryCount * WORDS_PER_ENTRY * Long.BYTES) {
-            throw new IOException(
-                    "the lookup table on disk is damaged: %s or %s is truncated"
-                            .formatted(entryFile, indexFile));
+        try {
+            this.entries = PartitionFile.mapFile(entryFile, arena);
+            this.index = PartitionFile.mapFile(indexFile, arena);
+            Files.delete(entryFile);
+            Files.delete(indexFile);
+            if (entries.byteSize() != endOffset
+                    || index.byteSize() != entryCount * WORDS_PER_ENTRY * Long.BYTES) {
+                throw new IOException(
+                        "the lookup table on disk is damaged: %s or %s is truncated"
+                                .formatted(entryFile, indexFile));
+            }
+            releaseDiskBytes = environment.reserveDiskBytes(entries.byteSize() + index.byteSize());
+        } catch (IOException | RuntimeException exception) {
+            arena.close();
+            throw exception;
         }
     }
 
     @Override
-    public BroadcastTable<V> openView(TaskContext task) {
+    public @Nullable BroadcastTable<V> openView(TaskContext task) {
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            return null;
+        }
+        task.registerResource(this::releaseResources);
         return new View(task);
+    }
+
+    @Override
+    public void releaseResources() {
+        if (referenceCount.decrementAndGet() == 0) {
+            arena.close();
+            releaseDiskBytes.run();
+        }
     }
 
     @Override

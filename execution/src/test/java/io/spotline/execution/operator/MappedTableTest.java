@@ -23,6 +23,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,7 @@ class MappedTableTest {
     private static final int KEY_COUNT = 9;
 
     @TempDir Path directory;
+    private long reservedBytes;
 
     private final KeyDefinition<Long, Long> key =
             KeyDefinition.defineLongKey(Long.class, number -> number % KEY_COUNT, true);
@@ -62,6 +64,31 @@ class MappedTableTest {
         assertThat(cache.<Object>getTable(0, key, () -> "rebuilt")).isEqualTo("rebuilt");
     }
 
+    @Test
+    void countsInTheDiskBudgetUntilTheCacheAndItsTasksReleaseIt() throws Exception {
+        MappedTable<Long> table = buildTable();
+        BroadcastCache cache = new BroadcastCache();
+        cache.getTable(0, key, () -> table);
+        TaskContext task = createTask();
+        BroadcastTable<Long> view = table.openView(task);
+
+        cache.releaseAllTables();
+
+        verifyLookups(view);
+        assertThat(reservedBytes)
+                .isEqualTo(
+                        Files.size(directory.resolve("entries-link"))
+                                + Files.size(directory.resolve("index-link")));
+        task.endTask();
+        assertThat(reservedBytes).isZero();
+        assertThat(table.openView(createTask())).isNull();
+    }
+
+    private Runnable reserveBytes(long byteCount) {
+        reservedBytes += byteCount;
+        return () -> reservedBytes -= byteCount;
+    }
+
     private void verifyLookups(BroadcastTable<Long> view) {
         for (long number = 0; number < KEY_COUNT; number++) {
             assertThat(List.copyOf(view.findValues(keyEncoder.encodeLongKey(number))))
@@ -83,7 +110,7 @@ class MappedTableTest {
                 key.getLayout(),
                 sorter,
                 codec,
-                Arena.ofAuto());
+                createTask().getEnvironment());
     }
 
     private Path createLinkedFile(String name) throws IOException {
@@ -97,10 +124,11 @@ class MappedTableTest {
                         Proxy.newProxyInstance(
                                 getClass().getClassLoader(),
                                 new Class<?>[] {TaskEnvironment.class},
-                                (_, method, _) ->
+                                (_, method, arguments) ->
                                         switch (method.getName()) {
                                             case "getMemoryBudgetBytes" -> 1L << 20;
                                             case "isCancelled" -> false;
+case "reserveDiskBytes" -> reserveBytes((Long) arguments[0]);
                                             default ->
                                                     throw new UnsupportedOperationException(
                                                             method.getName());
