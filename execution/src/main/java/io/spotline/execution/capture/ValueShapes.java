@@ -40,7 +40,7 @@ final class ValueShapes implements ShapeReader {
                     "java.util.stream");
 
     private static final Pattern CACHED_HASH_NAME =
-            Pattern.compile("(?i)_?(cached|memoized)?_?hash_?(code)?");
+            Pattern.compile("(?i)_?(cached|memoized)?_?hash_?(code|value)?");
 
     /**
      * How the instances of a class are digested.

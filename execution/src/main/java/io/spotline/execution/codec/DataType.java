@@ -3,6 +3,7 @@ package io.spotline.execution.codec;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.spotline.api.Descending;
+import java.lang.classfile.TypeKind;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -118,6 +119,17 @@ public sealed interface DataType {
                             component.isAnnotationPresent(Descending.class)));
         }
         enclosingRecords.remove(type);
+        // The JVM allows 255 slots, of which a constructor's method handle needs two.
+        int maxSlotCount = 253;
+        int slotCount =
+                components.stream()
+                        .mapToInt(component -> TypeKind.from(component.declaredType()).slotSize())
+                        .sum();
+        if (slotCount > maxSlotCount) {
+            throw new IllegalArgumentException(
+                    "%s has %d components, counting each long and double twice, but the limit is %d; move some into a nested record"
+                            .formatted(path, slotCount, maxSlotCount));
+        }
         return new Composite(type, List.copyOf(components));
     }
 }

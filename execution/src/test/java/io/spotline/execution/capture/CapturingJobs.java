@@ -343,10 +343,12 @@ public final class CapturingJobs {
         private static final class StrandKey {
             final Strand strand;
             final int hash;
+            final int hashValue;
 
             StrandKey(Strand strand) {
                 this.strand = strand;
                 this.hash = strand.hashCode();
+                this.hashValue = hash;
             }
 
             @Override

@@ -17,6 +17,16 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static java.util.stream.Collectors.joining;
+import java.lang.reflect.Constructor;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
 
 class CodecsTest {
     enum Strand {
@@ -154,6 +164,32 @@ class CodecsTest {
                 .hasMessageContaining(
                         "Unsupported.attributes[] has the unsupported type java.util.Map");
         assertThatThrownBy(() -> Codecs.getCodec(Tree.class)).hasMessageContaining("recursive");
+    }
+
+    @Test
+    void supportsRecordsUpToTheSlotLimitAndRefusesWiderOnes(@TempDir Path directory) throws Exception {
+        String components =
+                IntStream.range(0, 126).mapToObj(index -> "double c" + index).collect(joining(","));
+        Path source =
+                Files.writeString(
+                        directory.resolve("Records.java"),
+                        "record Widest(%s, int last) {} record TooWide(%s, double last) {}"
+                                .formatted(components, components));
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
+                .isZero();
+
+        try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+            assertRoundTripOfZeros(loader.loadClass("Widest"));
+            assertThatThrownBy(() -> DataType.analyzeType(loader.loadClass("TooWide")))
+                    .hasMessageContaining("the limit is 253");
+        }
+    }
+
+    private static <T> void assertRoundTripOfZeros(Class<T> type) throws Exception {
+        Constructor<?> constructor = type.getDeclaredConstructors()[0];
+        constructor.setAccessible(true);
+        T record = type.cast(constructor.newInstance(Collections.nCopies(constructor.getParameterCount(), 0).toArray()));
+        assertThat(roundTripValue(type, record)).isEqualTo(record);
     }
 
     @Test
