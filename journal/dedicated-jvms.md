@@ -51,7 +51,7 @@ its original bytes. What the guard cannot see counts as JVM-wide: a method refer
 not reveal its method, `java.beans.Statement`, `defineClass`, the manifest's `Class-Path`, and `System.getProperties`, whose result any class can change.
 That raised the matching classes from 27 of 31,246 to 37 of 37,737.
 
-Not covered: a write to a private field of the JDK that is undone before the worker's next result, and concurrent `LocalRunner` runs in one process.
+Private access to the JDK counts too ([bug](bugs/private-jdk-field-changes-other-job.md)). Not covered: concurrent `LocalRunner` runs in one process.
 A job's `aws.*` properties also reach the store client of its dedicated worker.
 
 ## What failed

@@ -50,7 +50,8 @@ An undivided task never encodes the records at its cut, so pieces must not chang
 | A list with its own `toString`; a constructor that changes its components | Detected while the piece is written; the stage runs undivided. |
 | Unpaired surrogates, null records, records above 64 MiB | Undivided, as before. |
 | `-0.0`, null components | Already exact. |
-| Identity (`==`), and a cast of a list to its class | Not preserved. |
+| A list that job code can cast to a type that `ArrayList` lacks | Detected while the piece is written; the stage runs undivided. |
+| Identity (`==`) | Not preserved. |
 
 ## Emitters
 

@@ -9,3 +9,5 @@
   job counts its bad records by reason.
 - Cost: A job that emits before it rejects must be changed.
 - Test: `SideOutputTest.refusesToSkipARecordWhoseFunctionHasEmitted`
+- Counters: Undoing the counts of a rejected call was considered and rejected. Every release has promised that each call counts once, and
+  that a rejected call's counts stay. A job that increments a counter and then throws would silently report zero.

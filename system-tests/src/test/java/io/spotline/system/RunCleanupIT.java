@@ -66,16 +66,20 @@ class RunCleanupIT extends WorkerFaultFixture {
     private Launcher.RunningCommand startRun(String script, String... options) throws Exception {
         Launcher launcher = new Launcher(directory);
         cluster.getStoreVariables().forEach(launcher::setVariable);
-        return launcher.startCommand(Stream.concat(Stream.of(
-                "run",
-                cluster.jobsJar,
-                ShellPipeJob.class.getName(),
-                "--arg=count=2",
-                "--arg=script=" + script,
-                "--arg=control=" + getControlFile(""),
-                "--output=" + OUTPUT_URI,
-                "--workers=2",
-                "--worker-memory=512m",
-                "--timeout=120s"), Stream.of(options)).toArray());
+        return launcher.startCommand(
+                Stream.concat(
+                                Stream.of(
+                                        "run",
+                                        cluster.jobsJar,
+                                        ShellPipeJob.class.getName(),
+                                        "--arg=count=2",
+                                        "--arg=script=" + script,
+                                        "--arg=control=" + getControlFile(""),
+                                        "--output=" + OUTPUT_URI,
+                                        "--workers=2",
+                                        "--worker-memory=512m",
+                                        "--timeout=120s"),
+                                Stream.of(options))
+                        .toArray());
     }
 }

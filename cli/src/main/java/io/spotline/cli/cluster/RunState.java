@@ -56,7 +56,8 @@ public final class RunState implements AutoCloseable {
     }
 
     /** Cancels the job of a run that was interrupted, which then retains its checkpoints. */
-    public void cancelInterruptedJobs(LocalCluster cluster, ApiClient client) throws IOException, InterruptedException {
+    public void cancelInterruptedJobs(LocalCluster cluster, ApiClient client)
+            throws IOException, InterruptedException {
         StartupProbe.awaitStart(cluster, /* workerCount= */ 0);
         for (JobReport job : client.listJobs().getJobsList()) {
             if (!JobStates.isTerminal(job.getState())

@@ -88,7 +88,7 @@ public final class Codecs {
                 throw new UnsupportedDataException(
                         "A list of "
                                 + elements.getClass()
-                                + " overrides toString, which decoding would lose");
+                                + " overrides toString or can be cast to another type than ArrayList, which decoding would lose");
             }
             writer.writeVarint(elements.size());
             for (T element : elements) {

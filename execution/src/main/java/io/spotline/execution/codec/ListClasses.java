@@ -1,18 +1,23 @@
 package io.spotline.execution.codec;
 
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tests whether job code could tell a list from an {@code ArrayList} with the same elements. */
 final class ListClasses {
-    private static final ClassValue<Boolean> HAS_JDK_TO_STRING =
+    private static final ClassValue<Boolean> IS_REPLACEABLE =
             new ClassValue<>() {
                 @Override
                 protected Boolean computeValue(Class<?> type) {
                     try {
-                        return type.getMethod("toString")
-                                .getDeclaringClass()
-                                .getModule()
-                                .equals(List.class.getModule());
+                        return !hasOwnCastTarget(type)
+                                && type.getMethod("toString")
+                                        .getDeclaringClass()
+                                        .getModule()
+                                        .equals(List.class.getModule());
                     } catch (NoSuchMethodException exception) {
                         throw new LinkageError(type.getName(), exception);
                     }
@@ -21,8 +26,24 @@ final class ListClasses {
 
     private ListClasses() {}
 
-    /** The contract of {@link List} fixes every result but that of {@code toString}. */
+    /**
+     * The contract of {@link List} fixes every result but those of {@code toString} and of casts.
+     */
     static boolean isReplaceable(List<?> list) {
-        return HAS_JDK_TO_STRING.get(list.getClass());
+        return IS_REPLACEABLE.get(list.getClass());
+    }
+
+    /** Returns whether job code can name a supertype of {@code type} that ArrayList lacks. */
+    private static boolean hasOwnCastTarget(@Nullable Class<?> type) {
+        if (type == null || type.isAssignableFrom(ArrayList.class)) {
+            return false;
+        }
+        boolean isVisible =
+                type.getModule().isNamed()
+                        ? Modifier.isPublic(type.getModifiers())
+                        : !type.isAnonymousClass();
+        return isVisible
+                || hasOwnCastTarget(type.getSuperclass())
+                || Arrays.stream(type.getInterfaces()).anyMatch(ListClasses::hasOwnCastTarget);
     }
 }

@@ -9,7 +9,6 @@ import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,7 +32,10 @@ interface BroadcastTable<V> {
 
     /** A table that tasks share. */
     interface Shared<V> {
-        /** Returns a view that fails {@code task} if it finds damage; null after the table's release. */
+        /**
+         * Returns a view that fails {@code task} if it finds damage; null after the table's
+         * release.
+         */
         @Nullable BroadcastTable<V> openView(TaskContext task);
     }
 
@@ -102,7 +104,8 @@ interface BroadcastTable<V> {
             Codec<V> codec,
             Function<V, EntryBuilder> encodeEntry) {
         TaskContext task = context.task();
-        Shared<V> table = buildTable(
+        Shared<V> table =
+                buildTable(
                         new OperatorContext(
                                 task,
                                 context.name(),

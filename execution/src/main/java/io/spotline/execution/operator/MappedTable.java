@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.Bytes;
 import io.spotline.execution.codec.Codec;
@@ -30,14 +31,14 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import io.spotline.execution.TaskEnvironment;
 
 /**
  * A table that is too large for the heap: sorted entries in one mapped file, and the prefix, end
  * offset and checksums of each in another. Every lookup verifies what it uses. The files are
  * deleted at once, and count in the disk budget until its owner and all its tasks have released it.
  */
-final class MappedTable<V> implements BroadcastTable.Shared<V>, BroadcastCache.Verified, BroadcastCache.Releasable {
+final class MappedTable<V>
+        implements BroadcastTable.Shared<V>, BroadcastCache.Verified, BroadcastCache.Releasable {
     private static final int PREFIX_WORD = 0;
     private static final int END_OFFSET_WORD = 1;
     private static final int CHECKSUM_WORD = 2;

@@ -1,15 +1,24 @@
 package io.spotline.execution.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Descending;
+import java.lang.reflect.Constructor;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -18,15 +27,6 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.util.stream.Collectors.joining;
-import java.lang.reflect.Constructor;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Collections;
-import java.util.stream.IntStream;
-import javax.tools.ToolProvider;
 
 class CodecsTest {
     enum Strand {
@@ -167,7 +167,8 @@ class CodecsTest {
     }
 
     @Test
-    void supportsRecordsUpToTheSlotLimitAndRefusesWiderOnes(@TempDir Path directory) throws Exception {
+    void supportsRecordsUpToTheSlotLimitAndRefusesWiderOnes(@TempDir Path directory)
+            throws Exception {
         String components =
                 IntStream.range(0, 126).mapToObj(index -> "double c" + index).collect(joining(","));
         Path source =
@@ -188,7 +189,10 @@ class CodecsTest {
     private static <T> void assertRoundTripOfZeros(Class<T> type) throws Exception {
         Constructor<?> constructor = type.getDeclaredConstructors()[0];
         constructor.setAccessible(true);
-        T record = type.cast(constructor.newInstance(Collections.nCopies(constructor.getParameterCount(), 0).toArray()));
+        T record =
+                type.cast(
+                        constructor.newInstance(
+                                Collections.nCopies(constructor.getParameterCount(), 0).toArray()));
         assertThat(roundTripValue(type, record)).isEqualTo(record);
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -91,6 +92,23 @@ class PieceCodecTest {
                                         }),
                         Tags::toString),
                 "overrides toString");
+    }
+
+    @Test
+    void refusesAListThatAFunctionCanCastToItsClass() {
+        assertIndivisible(
+                createJob(
+                        Tags.class,
+                        _ -> new Tags(new CopyOnWriteArrayList<>(List.of("a"))),
+                        row -> "" + ((CopyOnWriteArrayList<String>) row.names).addIfAbsent("a")),
+                "can be cast");
+    }
+
+    @Test
+    void dividesRecordsWithUnmodifiableLists() throws Exception {
+        Job job = createJob(Tags.class, _ -> new Tags(List.of("a")), row -> row.names.toString());
+
+        assertThat(runDivided(job)).hasSize(ROW_COUNT).containsOnly("[a]");
     }
 
     @Test

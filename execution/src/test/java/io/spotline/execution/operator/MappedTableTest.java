@@ -18,7 +18,6 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskSpec;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,7 +127,8 @@ class MappedTableTest {
                                         switch (method.getName()) {
                                             case "getMemoryBudgetBytes" -> 1L << 20;
                                             case "isCancelled" -> false;
-case "reserveDiskBytes" -> reserveBytes((Long) arguments[0]);
+                                            case "reserveDiskBytes" ->
+                                                    reserveBytes((Long) arguments[0]);
                                             default ->
                                                     throw new UnsupportedOperationException(
                                                             method.getName());

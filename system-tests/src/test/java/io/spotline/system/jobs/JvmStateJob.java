@@ -5,10 +5,6 @@ import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import javax.management.modelmbean.ModelMBeanInfoSupport;
-import javax.management.modelmbean.ModelMBeanOperationInfo;
-import javax.management.modelmbean.RequiredModelMBean;
-import java.lang.reflect.Method;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +19,9 @@ import java.util.ServiceLoader;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import javax.management.modelmbean.ModelMBeanInfoSupport;
+import javax.management.modelmbean.ModelMBeanOperationInfo;
+import javax.management.modelmbean.RequiredModelMBean;
 
 /**
  * Performs an {@code action} on the JVM, and writes what it sees of the JVM's state {@code count}
@@ -124,8 +123,8 @@ public final class JvmStateJob implements Job {
                 return Settings.describeChangedState();
             }
             case CHANGE_FIELD_AND_RESTORE -> {
- return formatWithChangedField();
-}
+                return formatWithChangedField();
+            }
             case CHANGE_BY_REFLECTION -> changeLocaleByReflection();
             case CHANGE_BY_REFLECTION_AND_WAIT -> {
                 changeLocaleByReflection();
