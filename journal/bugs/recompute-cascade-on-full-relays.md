@@ -25,3 +25,15 @@ No stage completed from 7,646 s to the limit.
   full or failing disk. Such a loss adds tasks but no level. Evicted relays become eligible again when a stage's repair resumes. Seed 11 then ends after 12,500 s.
 - **Cost:** One small event per relay every 2 s while its shards change. The report's `parity_count` is still the chosen parity.
 - **Tests:** `RebuildSpaceTest`; `GridTest.evictsReportedShardsThatBelongToNoCodeword` and `copiesAFileWhoseShardsTheRelaysRefuse`; `ShardSendingTest.relayRefusesShardsBeyondItsShareOfTheDiskUntilADeletion`.
+
+## Checks after the three fixes
+
+Simulated wall seconds of that command with other seeds; `A` adds `--autoscale --deadline 6h`. One run each.
+
+| Seed | 11 | 12 A | 17 | 20 | 18 A | 13 | 19 | 14 A | 15 | 16 A | 3 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Disk, GB | 200 | 200 | 200 | 200 | 220 | 250 | 250 | 300 | 350 | 400 | 200 |
+| Seconds | 12,500 | 11,305 | 9,791 | 10,193 | 13,737 | 9,788 | 10,015 | 10,335 | 9,979 | 10,210 | 13,508 |
+
+On 48 real workers with 20 MB of disk each, a chain of 45 stages of 250 MB lost half of its workers and its leader at stage 15. It was stalled until the
+replacements started 240 s later, and completed with the right rows after 685 s (one run, on a loaded machine).

@@ -183,6 +183,10 @@ public final class LeaderService {
     /** Waits up to {@code waitTime} for the job to end. */
     public JobReport getJob(long jobId, Duration waitTime)
             throws IOException, InterruptedException {
+        if (waitTime.isPositive()) {
+            // The state of an outdated disk can lack the job.
+            awaitRestoredState();
+        }
         leader.awaitJobEnd(jobId, waitTime);
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
