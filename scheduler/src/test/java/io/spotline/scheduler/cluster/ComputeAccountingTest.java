@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only task of a job's first stage has run for 20 s on worker 1. */
 class ComputeAccountingTest {
@@ -148,6 +149,22 @@ class ComputeAccountingTest {
             assertTimes(30, 10);
             assertThat(cluster.createReport().getRebuiltPartitionCount()).isOne();
         }
+    }
+
+    @Test
+    @ExpectedToFail("A leader replicates no accounting while it awaits workers.")
+    void countsAResultThatOnlyAShortLivedLeaderHasSeen() {
+        cluster.addWorker(2, 1);
+        cluster.commitsRecords = false;
+        cluster.advanceTime(10 * SECOND_MICROS);
+        cluster.commitsRecords = true;
+        cluster.replaceLeader();
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(30)));
+
+        cluster.replaceLeader();
+        cluster.advanceTime(2 * ScriptedCluster.GRACE_MICROS);
+
+        assertTimes(30, 30);
     }
 
     @Test
