@@ -20,9 +20,10 @@ by itself continues, so attempts cannot abort each other without end. A longer t
 | --- | --- |
 | An exception, a crash or a missing program, on a complete fleet or on three machines | Three attempts, as before |
 | The same on one or two machines, while another is expected | Up to 8 minutes, instead of 15 s |
-| A task that exceeds an empty disk | One attempt on each machine, and at least three |
+| A task that exceeds an empty disk | Three attempts, and one on each larger disk; 8 minutes while workers are expected |
+| Any other I/O error | Six attempts over 15 s, as before; up to 8 minutes on under six machines while another is expected |
 | A job's data fills the disks of a complete fleet | 15 s for a large task, otherwise 4 minutes instead of 15 s |
-| The same after an unreplaced loss; refused credentials; a failing disk | Never |
+| The same after an unreplaced loss; refused credentials; a full file system | Never |
 
 **Tests.** `FailureRuleTest`, `DiskFaultTest.finishesTheOldestAttemptThatFits`, `TaskTest.reportsAnExceptionOfDefineAsRetryable`, `SideFileCacheTest`,
 and `SimulationTest.stallsOnTheFullDisksOfSurvivorsUntilTheReplacementsRegister`. The simulator had reported a full disk as a preemption, which hid this bug.

@@ -49,6 +49,29 @@ class DiskFaultTest extends TestCluster {
     }
 
     @Test
+    void finishesASmallJobBesideOneThatExceedsTheBudget() throws Exception {
+        Node node =
+                startNode(
+                        config ->
+                                config.setSlotCount(2)
+                                        .setMemoryBudgetBytes(512 << 10)
+                                        .setDiskBudgetBytes(BUDGET_BYTES));
+        TaskSpec small = leaseTask(node, createSourceTask(0, generateLinesAndBlock(4000)));
+        waitUntil("the small task blocks", () -> Files.exists(directory.resolve("blocked")));
+        changeDefinition(definition -> definition.setJobId(JOB_ID + 1));
+        TaskSpec.Builder large = createSourceTask(0, generateLinesAndBlock(50_000)).toBuilder();
+        large.getKeyBuilder().setJobId(JOB_ID + 1);
+
+        node.session()
+                .sendMessage(LeaderMessage.newBuilder().addStartedJobs(jobStart).addTasks(large));
+
+        assertThat(node.session().awaitEvent(TASK_FAILED).getTaskFailed().getAttemptId())
+                .isEqualTo(large.getAttemptId());
+        Files.createFile(directory.resolve("gate"));
+        assertThat(awaitSuccess(node.session()).getKey()).isEqualTo(small.getKey());
+    }
+
+    @Test
     void abortsTaskWhoseSpillFilesExceedTheBudget() throws Exception {
         Node node =
                 startNode(

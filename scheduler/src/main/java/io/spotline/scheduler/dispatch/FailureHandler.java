@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Retries failed attempts, on other workers and with backoff. A failure that the job may have
  * caused is a {@link TaskFault}, and {@link FailureRule} decides whether those fail the job.
- * Failures of a worker or of the store, preemptions and revocations never do.
+ * Failures of the store, a full file system, preemptions and revocations never do.
  *
  * <p>{@link HealthMonitor} is told of a worker that fails tasks which others then finish.
  */
@@ -92,23 +92,35 @@ public final class FailureHandler {
                 switch (kind) {
                     case FAILURE_KIND_FATAL -> TaskFault.Kind.FATAL;
                     case FAILURE_KIND_TASK -> TaskFault.Kind.ERROR;
-                    default ->
-                            result.getExceedsDiskBudget()
-                                    ? classifyDiskFault(job, worker, result.getRequiredDiskBytes())
-                                    : null;
+                    case FAILURE_KIND_WORKER -> classifyWorkerFault(job, worker, result);
+                    default -> null;
                 };
         if (faultKind != null) {
-            String prefix = result.getExceedsDiskBudget() ? "no worker can run " + task + ": " : "";
+            String prefix =
+                    kind == FailureKind.FAILURE_KIND_WORKER
+                            ? "no worker can run " + task + ": "
+                            : "";
             recordFault(
                     task,
-                    new TaskFault(faultKind, worker, attempt.range, outbox.getNowMicros()),
+                    new TaskFault(
+                            faultKind,
+                            worker,
+                            attempt.range,
+                            result.getRequiredDiskBytes(),
+                            outbox.getNowMicros()),
                     failure.toBuilder().setMessage(prefix + failure.getMessage()).build());
         }
     }
 
-    /** Returns null if the attempt might fit once other jobs have ended. */
-    private static TaskFault.@Nullable Kind classifyDiskFault(
-            JobRun job, WorkerState worker, long requiredBytes) {
+    /**
+     * Returns null for an external error, or if the attempt might fit once other jobs have ended.
+     */
+    private static TaskFault.@Nullable Kind classifyWorkerFault(
+            JobRun job, WorkerState worker, TaskFailed result) {
+        if (!result.getExceedsDiskBudget()) {
+            return result.getIsExternal() ? null : TaskFault.Kind.IO_ERROR;
+        }
+        long requiredBytes = result.getRequiredDiskBytes();
         if (requiredBytes > worker.diskBudgetBytes) {
             return TaskFault.Kind.EXCEEDS_EMPTY_DISK;
         }
@@ -173,7 +185,11 @@ public final class FailureHandler {
         recordFault(
                 task,
                 new TaskFault(
-                        TaskFault.Kind.ERROR, worker, Positions.WHOLE_TASK, outbox.getNowMicros()),
+                        TaskFault.Kind.ERROR,
+                        worker,
+                        Positions.WHOLE_TASK,
+                        0,
+                        outbox.getNowMicros()),
                 Failure.newBuilder()
                         .setMessage(message + " during " + task)
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))

@@ -7,6 +7,8 @@ import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFault;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -54,13 +56,27 @@ public final class FailureRule {
         long durationMicros = fault.timeMicros() - faults.getFirst().timeMicros();
         Set<String> machineIds =
                 faults.stream().map(other -> other.worker().machineId).collect(Collectors.toSet());
+        long minDiskBytes =
+                fault.kind() == TaskFault.Kind.EXCEEDS_EMPTY_DISK
+                        ? faults.stream().mapToLong(TaskFault::requiredDiskBytes).max().orElse(0)
+                        : 0;
+        // Under routine revocations some worker is always expected.
+        boolean exceedsAllDisks =
+                minDiskBytes > fleet.getMaxDiskBudgetBytes()
+                        && durationMicros >= expectedWorkers.getArrivalTimeoutMicros();
         boolean failsEverywhere =
                 faults.size() >= MIN_FAULT_COUNT
-                        && !expectedWorkers.isMissingWorkerSince(fault.timeMicros())
-                        && !hasUntriedWorker(task, machineIds, durationMicros);
+                        && (exceedsAllDisks
+                                || !expectedWorkers.isMissingWorkerSince(fault.timeMicros()))
+                        && !hasUntriedWorker(task, machineIds, minDiskBytes, durationMicros);
         return switch (fault.kind()) {
             case FATAL -> true;
             case ERROR -> failsEverywhere || machineIds.size() >= MIN_FAULT_COUNT;
+            // A damaged file is replaced by the next attempt, also on several machines at once.
+            case IO_ERROR ->
+                    countIndependentFaults(faults) >= 2 * MIN_FAULT_COUNT
+                            && durationMicros >= EVICTION_WAIT_MICROS
+                            && (failsEverywhere || machineIds.size() >= 2 * MIN_FAULT_COUNT);
             case EXCEEDS_EMPTY_DISK -> failsEverywhere;
             case LARGE_TASK_ON_FULL_DISK ->
                     failsEverywhere
@@ -77,11 +93,24 @@ public final class FailureRule {
         };
     }
 
-    private boolean hasUntriedWorker(Task task, Set<String> triedMachineIds, long waitMicros) {
+    /** One machine may be broken, so that with the most faults is left out if there are others. */
+    private static long countIndependentFaults(List<TaskFault> faults) {
+        Collection<Long> counts =
+                faults.stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        fault -> fault.worker().machineId, Collectors.counting()))
+                        .values();
+        return faults.size() - (counts.size() > 1 ? Collections.max(counts) : 0);
+    }
+
+    private boolean hasUntriedWorker(
+            Task task, Set<String> triedMachineIds, long minDiskBytes, long waitMicros) {
         boolean awaitsQuarantines = waitMicros < MAX_QUARANTINE_WAIT_MICROS;
         return (awaitsQuarantines && fleet.hasRestartingWorker)
                 || fleet.getWorkers().stream()
                         .filter(worker -> !triedMachineIds.contains(worker.machineId))
+                        .filter(worker -> worker.diskBudgetBytes >= minDiskBytes)
                         .anyMatch(
                                 worker ->
                                         awaitsQuarantines

@@ -31,6 +31,10 @@ public final class ExpectedWorkers {
         this.outbox = outbox;
     }
 
+    public long getArrivalTimeoutMicros() {
+        return arrivalTimeoutMicros;
+    }
+
     public long getStartupMicros() {
         return startupMicros;
     }

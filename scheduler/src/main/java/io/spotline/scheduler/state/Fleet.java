@@ -32,6 +32,7 @@ public final class Fleet {
     private final int slotSampleFactor;
     private int slotCount;
 
+    private long maxDiskBudgetBytes;
     private int registrationCount;
     private int heavyAttemptCount;
 
@@ -53,6 +54,7 @@ public final class Fleet {
         WorkerState worker = new WorkerState(registration, registrationCount++, nowMicros);
         workersById.put(worker.id, worker);
         knownCapacities.add(worker.capacity);
+        maxDiskBudgetBytes = Math.max(maxDiskBudgetBytes, worker.diskBudgetBytes);
         slotCount += worker.slotCount;
         return worker;
     }
@@ -94,6 +96,11 @@ public final class Fleet {
      */
     public Set<Resources> getKnownCapacities() {
         return knownCapacities;
+    }
+
+    /** Returns the largest budget among the workers of {@link #getKnownCapacities}. */
+    public long getMaxDiskBudgetBytes() {
+        return maxDiskBudgetBytes;
     }
 
     public int getWorkerCount() {

@@ -3,7 +3,12 @@ package io.spotline.scheduler.state;
 import io.spotline.protocol.message.PositionRange;
 
 /** A failed attempt of {@code range} that the job itself may have caused. */
-public record TaskFault(Kind kind, WorkerState worker, PositionRange range, long timeMicros) {
+public record TaskFault(
+        Kind kind,
+        WorkerState worker,
+        PositionRange range,
+        long requiredDiskBytes,
+        long timeMicros) {
     /** The signal of a revocation can end a command this long before the leader has the notice. */
     private static final long MAX_NOTICE_DELAY_MICROS = 3_000_000;
 
@@ -13,6 +18,8 @@ public record TaskFault(Kind kind, WorkerState worker, PositionRange range, long
         FATAL,
         /** An exception, a failed or hanging command, or a crash. */
         ERROR,
+        /** An I/O error on the worker, as after a command has changed its input file. */
+        IO_ERROR,
         /** The attempt's own files exceed the worker's disk budget. */
         EXCEEDS_EMPTY_DISK,
         /** The attempt's own files take more than half of the budget. */

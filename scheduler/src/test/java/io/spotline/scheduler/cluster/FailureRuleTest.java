@@ -68,6 +68,34 @@ class FailureRuleTest {
                 .contains("no worker can run partition 0", "diskBudgetBytes");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 100})
+    void failsJobThatNoWorkerCanRun(int workerCount) {
+        startJob(workerCount, 1);
+
+        cluster.failEveryLease(createFailure(FAILURE_KIND_WORKER, "File name too long"), 60);
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("no worker can run partition 0", "File name too long");
+    }
+
+    @ParameterizedTest(name = "hasLostLargeWorker={0}")
+    @ValueSource(booleans = {false, true})
+    void failsOversizedTaskUnderRoutineRevocationsUnlessALargerDiskIsKnown(
+            boolean hasLostLargeWorker) {
+        addWorker(999, hasLostLargeWorker ? 100 * BUDGET_BYTES : BUDGET_BYTES);
+        startJob(100, 1);
+        cluster.removeWorker(999);
+
+        for (long workerId = 1; workerId <= 10; workerId++) {
+            cluster.removeWorker(workerId);
+            addWorker(100 + workerId, BUDGET_BYTES);
+            cluster.failEveryLease(createDiskFailure(2 * BUDGET_BYTES), 60);
+        }
+
+        assertThat(cluster.findFailure().isEmpty()).isEqualTo(hasLostLargeWorker);
+    }
+
     @Test
     void failsThrowingJobOnItsOnlyWorker() {
         startJob(1, 1);
@@ -190,7 +218,8 @@ class FailureRuleTest {
     void stallsWhileTheStoreRefusesEveryWorker() {
         startJob(3, 1);
 
-        cluster.failEveryLease(createFailure(FAILURE_KIND_WORKER, "access denied"), 1000);
+        cluster.failEveryLease(
+                createFailure(FAILURE_KIND_WORKER, "access denied").setIsExternal(true), 1000);
 
         assertStalled("access denied");
     }

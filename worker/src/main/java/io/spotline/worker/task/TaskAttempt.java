@@ -570,6 +570,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                                         .setAttemptId(spec.getAttemptId())
                                         .setKind(failure.getKind())
                                         .setOutOfMemory(TaskFailures.isOutOfMemory(failure))
+                                        .setIsExternal(TaskFailures.isExternal(failure))
                                         .setExceedsDiskBudget(
                                                 failure.getCause() instanceof DiskBudgetException)
                                         .setRequiredDiskBytes(

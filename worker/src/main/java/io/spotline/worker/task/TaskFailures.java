@@ -88,6 +88,15 @@ final class TaskFailures {
                         .build());
     }
 
+    /**
+     * Returns whether {@code failure} is an I/O error that the job cannot have caused by itself.
+     */
+    static boolean isExternal(TaskFailedException failure) {
+        // The JDK has no exception class for ENOSPC.
+        return failure.getCause() instanceof StorageException
+                || failure.getFailure().getMessage().contains("No space left on device");
+    }
+
     static boolean isOutOfMemory(Throwable failure) {
         // Later uses of a class whose initialization has failed get only the text of that error.
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
