@@ -7,40 +7,31 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Makes counters throw in the functions that the engine calls a varying number of times. */
+/**
+ * Makes counters throw in the functions that the engine calls a varying number of times. It wraps
+ * them in every job, because a job can create a counter after the operator.
+ */
 final class UncountedFunctions {
     private UncountedFunctions() {}
 
     static <T, R extends @Nullable Object> Function<? super T, ? extends R> wrapFunction(
             Graph graph, Function<? super T, ? extends R> function) {
-        return graph.hasCounters()
-                ? record ->
-                        SideOutputCollector.callWithCollector(null, () -> function.apply(record))
-                : function;
+        return record -> SideOutputCollector.callWithCollector(null, () -> function.apply(record));
     }
 
     static <T> ToLongFunction<? super T> wrapLongKeyFunction(
             Graph graph, ToLongFunction<? super T> getKey) {
-        return graph.hasCounters()
-                ? record ->
-                        SideOutputCollector.callWithCollector(
-                                null, () -> getKey.applyAsLong(record))
-                : getKey;
+        return record ->
+                SideOutputCollector.callWithCollector(null, () -> getKey.applyAsLong(record));
     }
 
     static <T, K> FlatMapFunction<T, K> wrapEmitKeys(Graph graph, FlatMapFunction<T, K> emitKeys) {
-        return graph.hasCounters()
-                ? (record, keys) ->
-                        SideOutputCollector.runWithCollector(
-                                null, () -> emitKeys.apply(record, keys))
-                : emitKeys;
+        return (record, keys) ->
+                SideOutputCollector.runWithCollector(null, () -> emitKeys.apply(record, keys));
     }
 
     static <T> Comparator<? super T> wrapComparator(Graph graph, Comparator<? super T> order) {
-        return graph.hasCounters()
-                ? (left, right) ->
-                        SideOutputCollector.callWithCollector(
-                                null, () -> order.compare(left, right))
-                : order;
+        return (left, right) ->
+                SideOutputCollector.callWithCollector(null, () -> order.compare(left, right));
     }
 }
