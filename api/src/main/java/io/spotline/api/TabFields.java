@@ -6,7 +6,14 @@ import java.io.IOException;
 
 /** The tab-separated fields of a {@link LineReader}'s current line. Quotes are ordinary text. */
 public final class TabFields extends ByteFields {
+    /** Tests whether a field that is empty, or else equals the null marker, is a value. */
+    @FunctionalInterface
+    public interface ValuePredicate {
+        boolean isValue(int fieldIndex, boolean isEmpty);
+    }
+
     private final LineReader lines;
+    private final ValuePredicate valuePredicate;
     private final byte[] nullMarker;
     private final boolean isEmptyNull;
 
@@ -15,7 +22,16 @@ public final class TabFields extends ByteFields {
     }
 
     public TabFields(LineReader lines, TsvOptions options) {
+        this(lines, options, (_, _) -> false);
+    }
+
+    /**
+     * Makes an exception to the null rule of {@code options} wherever {@code valuePredicate} is
+     * true.
+     */
+    public TabFields(LineReader lines, TsvOptions options, ValuePredicate valuePredicate) {
         this.lines = lines;
+        this.valuePredicate = valuePredicate;
         this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
         this.isEmptyNull = options.nullMarker().orElse("").isEmpty();
     }
@@ -76,32 +92,12 @@ public final class TabFields extends ByteFields {
         return getFieldCount();
     }
 
-    /**
-     * Removes the quotes that keep an otherwise empty row from being skipped: those of a first
-     * field such as {@code ""} or {@code " "}, if only tabs follow it.
-     */
-    public void unquoteEmptyRow() {
-        byte[] buffer = lines.getBuffer();
-        int start = lines.getStart();
-        int end = getEnd(0);
-        if (lines.getEnd() - end == getFieldCount() - 1
-                && end - start >= 2
-                && buffer[start] == '"'
-                && buffer[end - 1] == '"'
-                && ByteArrays.findByteOutside(buffer, start + 1, end, ' ', ' ') == end - 1) {
-            clearFields(buffer);
-            addField(start + 1, end - 1);
-            for (int index = end + 1; index <= lines.getEnd(); index++) {
-                addField(index, index);
-            }
-        }
-    }
-
     /** Returns whether the field is absent or stands for null; see {@link TsvOptions}. */
     @Override
     public boolean isNull(int index) {
         return index >= getFieldCount()
-                || (getLength(index) == 0 ? isEmptyNull : equalsField(index, nullMarker));
+                || ((getLength(index) == 0 ? isEmptyNull : equalsField(index, nullMarker))
+                        && !valuePredicate.isValue(index, getLength(index) == 0));
     }
 
     /** Returns whether a space occurs in the first {@code fieldCount} fields. */

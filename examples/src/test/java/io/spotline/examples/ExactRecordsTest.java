@@ -8,7 +8,6 @@ import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
-import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.LegacyInputFormat;
@@ -47,8 +46,6 @@ class ExactRecordsTest {
     private static final String COLUMNS = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO";
 
     record Cell(String text) {}
-
-    record Pair(String left, String right) {}
 
     @TempDir Path directory;
 
@@ -276,28 +273,7 @@ class ExactRecordsTest {
     }
 
     @Test
-    void readsEveryRowOfOwnTsv() throws Exception {
-        assertThat(writeAndReadCells("a", "", " ")).containsExactly("a", "null", " ");
-        assertThatThrownBy(() -> writeAndReadCells("\"\""))
-                .hasMessageContaining("withLiteralQuotes");
-        Path output =
-                runJob(
-                        pipeline ->
-                                pipeline.range(1)
-                                        .map(Pair.class, _ -> new Pair("", ""))
-                                        .writeTsv(
-                                                "a",
-                                                OutputOptions.DEFAULT.withHeader("left\tright")));
-        assertThat(
-                        readRecords(
-                                pipeline ->
-                                        pipeline.readTsvWithHeader(
-                                                output + "/a/part-*", Pair.class)))
-                .containsExactly("Pair[left=null, right=null]");
-    }
-
-    @Test
-    @ExpectedToFail("Without a null marker, an empty field and a period both stand for null")
+    @ExpectedToFail("LocalRunner writes no manifest, so nothing describes the output's values")
     void readsEveryValueOfOwnTsv() throws Exception {
         assertThat(writeAndReadCells("", ".")).containsExactly("", ".");
     }

@@ -7,9 +7,7 @@ import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
-import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
-import io.spotline.api.TsvOptions;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.genomics.BamFormat;
@@ -222,24 +220,15 @@ class InputFilesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", " ", "."})
-    void writesOneColumnTsvValueUnchangedUnlessRowWouldBeSkipped(String name) throws Exception {
-        assertThat(writeName(name, TsvOptions.DEFAULT.withLiteralQuotes())).isEqualTo(name + "\n");
-        assertThat(writeName(name, TsvOptions.DEFAULT))
-                .isEqualTo(name.isBlank() ? "\"" + name + "\"\n" : name + "\n");
-    }
-
-    private String writeName(String name, TsvOptions options) throws Exception {
-        Path output = Files.createTempDirectory(directory, "run").resolve("output");
+    void writesOneColumnTsvValueUnchanged(String name) throws Exception {
         Job job =
                 pipeline ->
-                        pipeline.range(1)
-                                .map(Name.class, _ -> new Name(name))
-                                .writeTsv("names", OutputOptions.DEFAULT, options);
+                        pipeline.range(1).map(Name.class, _ -> new Name(name)).writeTsv("names");
 
-        LocalRunner.runJob(job, Map.of(), output);
+        LocalRunner.runJob(job, Map.of(), directory.resolve("output"));
 
-        try (Stream<Path> parts = Files.list(output.resolve("names"))) {
-            return Files.readString(parts.findFirst().orElseThrow());
+        try (Stream<Path> parts = Files.list(directory.resolve("output/names"))) {
+            assertThat(Files.readString(parts.findFirst().orElseThrow())).isEqualTo(name + "\n");
         }
     }
 

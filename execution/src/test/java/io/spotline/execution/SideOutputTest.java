@@ -283,7 +283,14 @@ class SideOutputTest {
 
     @Test
     void addsNothingToTheResultsOfOtherJobs() throws Exception {
-        assertThat(runJob(pipeline -> createRows(pipeline).writeTsv("rows")).partitions())
+        assertThat(
+                        runJob(
+                                        pipeline -> {
+                                            createRows(pipeline)
+                                                    .writeText("rows", Object::toString);
+                                            pipeline.range(ROW_COUNT).writeTsv("numbers");
+                                        })
+                                .partitions())
                 .noneMatch(PartitionInfo::hasSideOutput);
     }
 

@@ -6,11 +6,13 @@ import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TsvColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Adds up counters and rejected records, and formats the rejects output. */
 public final class SideOutputs {
@@ -27,7 +29,8 @@ public final class SideOutputs {
     public static boolean isUsedBy(StageGraph graph) {
         return graph.getCounterNamesCount() > 0
                 || graph.hasRejectsOutput()
-                || graph.getHasCommands();
+                || graph.getHasCommands()
+                || graph.getHasTsvColumns();
     }
 
     /** Returns the sum of {@code parts}, which are in the order of their tasks and positions. */
@@ -35,7 +38,11 @@ public final class SideOutputs {
         Map<String, Long> counters = new TreeMap<>();
         List<RejectedRecord> records = new ArrayList<>();
         Map<String, Long> fileDigests = new TreeMap<>();
+        SideOutput.Builder sum = SideOutput.newBuilder();
         for (SideOutput part : parts) {
+            if (part.hasTsvColumns()) {
+                sum.setTsvColumns(mergeColumns(sum.getTsvColumns(), part.getTsvColumns()));
+            }
             ProgramVersions.addDigests(fileDigests, part.getFileDigestsMap());
             part.getCountersMap().forEach((name, value) -> counters.merge(name, value, Long::sum));
             records.addAll(part.getRejectedRecordsList());
@@ -44,10 +51,18 @@ public final class SideOutputs {
         // How the two groups interleave depends on the task's ranges, but the order of each does
         // not.
         records.sort(Comparator.comparing(RejectedRecord::getIsBehindCut));
-        return SideOutput.newBuilder()
-                .putAllCounters(counters)
+        return sum.putAllCounters(counters)
                 .putAllFileDigests(fileDigests)
                 .addAllRejectedRecords(records)
+                .build();
+    }
+
+    private static TsvColumns mergeColumns(TsvColumns first, TsvColumns second) {
+        TsvColumns both = first.toBuilder().mergeFrom(second).build();
+        return TsvColumns.newBuilder()
+                .setHasAmbiguousValue(both.getHasAmbiguousValue())
+                .addAllPeriodColumns(new TreeSet<>(both.getPeriodColumnsList()))
+                .addAllNullColumns(new TreeSet<>(both.getNullColumnsList()))
                 .build();
     }
 

@@ -14,10 +14,13 @@ import com.google.gson.JsonPrimitive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitId a hash of the job id and the files, which is the same on every leader
  * @param outputs the names of the job's sinks
+ * @param tsvValues by output name; null if no output needs an entry
  */
 public record OutputManifest(
         String format,
@@ -32,6 +36,7 @@ public record OutputManifest(
         String jobId,
         String commitId,
         List<String> outputs,
+        @Nullable Map<String, TsvValues> tsvValues,
         List<Entry> files) {
     private static final String FORMAT = "spotline-output";
     private static final int VERSION = 1;
@@ -71,6 +76,10 @@ public record OutputManifest(
         Objects.requireNonNull(jobId, "jobId");
         Objects.requireNonNull(commitId, "commitId");
         outputs = List.copyOf(outputs);
+        tsvValues =
+                tsvValues == null || tsvValues.isEmpty()
+                        ? null
+                        : Collections.unmodifiableMap(new TreeMap<>(tsvValues));
         files = List.copyOf(files);
         outputs.forEach(OutputManifest::checkPath);
     }
@@ -81,7 +90,11 @@ public record OutputManifest(
         HashStream64 commitHash = Hashing.xxh3_64().hashStream().putLong(commit.jobId());
         int baseLength = StorageUris.joinUri(baseUri, "").length();
         List<Entry> files = new ArrayList<>();
+        Map<String, TsvValues> tsvValues = new TreeMap<>();
         for (OutputCommit.Output output : commit.outputs()) {
+            if (output.tsvValues() != null) {
+                tsvValues.put(output.name(), output.tsvValues());
+            }
             int partCount = output.parts().size();
             for (int index = 0; index < partCount; index++) {
                 OutputCommit.Part part = output.parts().get(index);
@@ -112,6 +125,7 @@ public record OutputManifest(
                 hex.toHexDigits(commit.jobId()),
                 hex.toHexDigits(commitHash.getAsLong()),
                 commit.outputs().stream().map(OutputCommit.Output::name).toList(),
+                tsvValues,
                 files);
     }
 
@@ -183,6 +197,7 @@ public record OutputManifest(
                 jobId,
                 commitId,
                 selectedNames,
+                tsvValues,
                 files.stream()
                         .filter(
                                 file ->
@@ -190,6 +205,12 @@ public record OutputManifest(
                                                 .anyMatch(
                                                         name -> file.path().startsWith(name + "/")))
                         .toList());
+    }
+
+    /** Returns the entry of {@link #tsvValues} for the output that has {@code file}. */
+    public Optional<TsvValues> findTsvValues(Entry file) {
+        return Optional.ofNullable(tsvValues)
+                .map(values -> values.get(file.path().split("/", 2)[0]));
     }
 
     public long sumLengths() {
@@ -204,7 +225,13 @@ public record OutputManifest(
     OutputManifest withFiles(List<Entry> newFiles) {
         boolean hasCrc = newFiles.stream().anyMatch(file -> file.xxh3() == null);
         return new OutputManifest(
-                format, hasCrc ? CRC_VERSION : VERSION, jobId, commitId, outputs, newFiles);
+                format,
+                hasCrc ? CRC_VERSION : VERSION,
+                jobId,
+                commitId,
+                outputs,
+                tsvValues,
+                newFiles);
     }
 
     byte[] encodeJson() {

@@ -10,6 +10,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
@@ -23,6 +24,7 @@ import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.PartVerifier;
 import io.spotline.storage.PartVerifier.PartId;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.TsvValues;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -359,6 +361,14 @@ final class JobPublisher {
                                                         output.getLengths(index),
                                                         output.getDigests(index)))
                                 .toList();
-        return new OutputCommit.Output(output.getOutputName(), output.getFileSuffix(), parts);
+        TsvColumns columns = output.getTsvColumns();
+        return new OutputCommit.Output(
+                output.getOutputName(),
+                output.getFileSuffix(),
+                parts,
+                output.hasTsvColumns()
+                        ? new TsvValues(
+                                columns.getPeriodColumnsList(), columns.getNullColumnsList())
+                        : null);
     }
 }

@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.plan.PinnedInputs;
+import io.spotline.execution.source.CommittedInputs;
 import io.spotline.execution.source.InputSplits;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.ConditionalStages;
@@ -236,7 +237,7 @@ public final class SubmissionPlanner {
         if (objects.isEmpty()) {
             throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
         }
-        return objects.stream().map(InputSplits::convertToSplit).toList();
+        return CommittedInputs.convertToSplits(store, objects);
     }
 
     private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {

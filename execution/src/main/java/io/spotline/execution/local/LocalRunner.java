@@ -7,7 +7,7 @@ import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.partition.Compression;
-import io.spotline.execution.source.InputSplits;
+import io.spotline.execution.source.CommittedInputs;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.BucketSample;
 import io.spotline.protocol.InputLimits;
@@ -32,7 +32,6 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.storage.FileLists;
 import io.spotline.storage.Globs;
-import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
@@ -192,9 +191,7 @@ public final class LocalRunner {
         List<InputSplit> objects = new ArrayList<>();
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            for (ObjectInfo object : Globs.expandGlob(store, glob)) {
-                objects.add(InputSplits.convertToSplit(object));
-            }
+            objects.addAll(CommittedInputs.convertToSplits(store, Globs.expandGlob(store, glob)));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }

@@ -1,6 +1,7 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.sink.PartWriter;
+import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
 import java.io.IOException;
 
@@ -45,6 +46,10 @@ public final class SinkOutput<T> extends Operator<T> {
     public void finishInput() {
         try {
             PartWriter.Summary summary = file.finishFile();
+            SideOutputCollector sideOutput = context.task().getSideOutput();
+            if (sideOutput != null) {
+                file.describeColumns().ifPresent(sideOutput::addTsvColumns);
+            }
             context.task()
                     .getResult()
                     .setDigest(summary.digest())

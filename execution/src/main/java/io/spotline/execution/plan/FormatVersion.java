@@ -34,7 +34,7 @@ enum FormatVersion {
         return usesLegacyRules() ? new LegacyInputFormat<>(format) : format;
     }
 
-    /** In a legacy job, the TSV writers and {@code readTsv} treat quotes as ordinary text. */
+    /** In a legacy job, {@code readTsv} treats quotes as ordinary text. */
     TsvOptions applyLiteralQuotes(TsvOptions options) {
         return usesLegacyRules() ? options.withLiteralQuotes() : options;
     }

@@ -8,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.Counter;
 import io.spotline.api.Dataset;
 import io.spotline.api.FileSink;
+import io.spotline.api.Pipeline;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.codec.DataType;
 import io.spotline.execution.task.SideOutputCollector;
@@ -38,6 +39,7 @@ final class Graph {
     private static final Pattern OUTPUT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Set<Class<?>> API_IMPLEMENTATIONS =
             Set.of(
+                    Pipeline.class,
                     Dataset.class,
                     Graph.class,
                     GraphPipeline.class,
@@ -51,6 +53,10 @@ final class Graph {
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
     final FormatVersion formatVersion;
+
+    /** See {@code StageGraph.has_tsv_columns}. */
+    boolean hasTsvColumns;
+
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
     private final Set<String> outputNames = new HashSet<>();

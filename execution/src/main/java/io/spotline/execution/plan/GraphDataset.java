@@ -284,13 +284,9 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public void writeTsv(String outputName, OutputOptions options, TsvOptions tsvOptions) {
-        addTextSink(
-                        "writeTsv",
-                        outputName,
-                        options.getFileSuffix(".tsv"),
-                        LineFormat.createTsvFormat(
-                                type, graph.formatVersion.applyLiteralQuotes(tsvOptions)),
-                        options)
+        LineFormat<T> format = LineFormat.createTsvFormat(type, tsvOptions);
+        graph.hasTsvColumns |= format.tracksValues() && !graph.formatVersion.usesLegacyRules();
+        addTextSink("writeTsv", outputName, options.getFileSuffix(".tsv"), format, options)
                 .addFunctions(tsvOptions.toString());
     }
 

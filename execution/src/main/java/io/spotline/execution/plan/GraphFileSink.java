@@ -164,10 +164,7 @@ record GraphFileSink<S, T>(
         addOperators(
                 "writeTsv",
                 LineEncoder.createFormat(
-                        LineFormat.createTsvFormat(
-                                type, dataset.graph.formatVersion.applyLiteralQuotes(tsvOptions)),
-                        options,
-                        ".tsv"),
+                        LineFormat.createTsvFormat(type, tsvOptions), options, ".tsv"),
                 options.toString(),
                 tsvOptions.toString());
     }

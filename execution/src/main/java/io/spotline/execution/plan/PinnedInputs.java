@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.source.CommittedInputs;
 import io.spotline.execution.source.IndexFiles;
 import io.spotline.execution.source.PinnedHeaders;
 import io.spotline.execution.source.SourceReader;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
 import io.spotline.protocol.message.PinnedInput;
 import io.spotline.storage.Globs;
@@ -162,13 +164,16 @@ public final class PinnedInputs {
                             objects.stream().mapToLong(ObjectInfo::length).sum(),
                             "compress the file with gzip, or read it as a dataset for flatMapWithLookup or a join");
                     List<PinnedFile> files = new ArrayList<>();
-                    for (ObjectInfo object : objects) {
+                    List<InputSplit> splits = CommittedInputs.convertToSplits(source, objects);
+                    for (int index = 0; index < objects.size(); index++) {
+                        ObjectInfo object = objects.get(index);
+                        PinnedFile.Builder file =
+                                PinnedFile.newBuilder().setUri(object.logicalUri());
+                        if (splits.get(index).hasTsvColumns()) {
+                            file.setTsvColumns(splits.get(index).getTsvColumns());
+                        }
                         try (InputStream content = source.openObject(object, 0)) {
-                            files.add(
-                                    PinnedFile.newBuilder()
-                                            .setUri(object.logicalUri())
-                                            .setContent(ByteString.readFrom(content))
-                                            .build());
+                            files.add(file.setContent(ByteString.readFrom(content)).build());
                         }
                     }
                     return files;

@@ -83,6 +83,7 @@ public final class PlannedJob implements LoadedJob {
                             .setPlanVersion(findPlanVersion(context))
                             .setFormatVersion(graph.formatVersion.number)
                             .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
+                            .setHasTsvColumns(graph.hasTsvColumns)
                             .setHasCommands(
                                     stages.stream()
                                             .anyMatch(

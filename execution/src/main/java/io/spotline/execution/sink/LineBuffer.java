@@ -3,20 +3,20 @@ package io.spotline.execution.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
+import io.spotline.protocol.message.TsvColumns;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of UTF-8 lines. Each field method appends a value and a tab. */
 final class LineBuffer {
     private static final int MAX_INTEGER_FIELD_BYTES = 21;
     private static final int MAX_PLAIN_SCALE = 100;
     private static final int MAX_QUOTED_BYTES = 80;
-    private static final Pattern EMPTY_ROW = Pattern.compile(" +\t|\t+");
-    private static final Pattern QUOTED_EMPTY_ROW = Pattern.compile("\" *\"\t+");
 
+    private final TsvValueTracker values = new TsvValueTracker();
     private byte[] bytes = new byte[1 << 12];
     private int length;
 
@@ -62,26 +62,13 @@ final class LineBuffer {
         }
     }
 
-    /**
-     * Quotes the first field of the unterminated row at {@code rowStart} if readers would skip the
-     * row. Throws if the row would be mistaken for one that has been quoted.
-     */
-    void quoteEmptyRow(int rowStart) {
-        byte first = bytes[rowStart];
-        if (first != '\t' && first != ' ' && first != '"') {
-            return;
-        }
-        String row = new String(bytes, rowStart, length - rowStart, UTF_8);
-        if (QUOTED_EMPTY_ROW.matcher(row).matches()) {
-            throw new IllegalArgumentException(
-                    "the TSV row %s would be read back without its quotes; give the writer and the reader TsvOptions.DEFAULT.withLiteralQuotes()"
-                            .formatted(row.strip()));
-        }
-        if (EMPTY_ROW.matcher(row).matches()) {
-            length = rowStart;
-            appendTerminated(('"' + row.replaceFirst("\t", "\"\t")).getBytes(UTF_8), '\t');
-            length--;
-        }
+    /** See {@link TsvValueTracker#addValue}. */
+    void trackValue(int columnIndex, @Nullable Object value) {
+        values.addValue(columnIndex, value);
+    }
+
+    TsvColumns describeColumns() {
+        return values.describeColumns();
     }
 
     /** Throws if the last field, which holds a value, equals {@code nullMarker}. */

@@ -16,6 +16,11 @@ public abstract sealed class LineFormat<T> permits LineFormat.TextLineFormat, Ts
         return new TsvLineFormat<>(type, options);
     }
 
+    /** Returns whether {@link PartWriter#describeColumns} can report anything for this format. */
+    public boolean tracksValues() {
+        return false;
+    }
+
     /** Appends {@code record} and a line feed. */
     abstract void appendLine(T record, LineBuffer buffer);
 

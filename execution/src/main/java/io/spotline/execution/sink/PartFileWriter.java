@@ -1,9 +1,11 @@
 package io.spotline.execution.sink;
 
 import io.spotline.api.OutputOptions;
+import io.spotline.protocol.message.TsvColumns;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Writes one line per record. */
 public final class PartFileWriter<T> implements PartWriter<T> {
@@ -39,6 +41,11 @@ public final class PartFileWriter<T> implements PartWriter<T> {
         buffer.drainTo(content);
         close();
         return file.createSummary(recordCount);
+    }
+
+    @Override
+    public Optional<TsvColumns> describeColumns() {
+        return format.tracksValues() ? Optional.of(buffer.describeColumns()) : Optional.empty();
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.spotline.execution.sink;
 
+import io.spotline.protocol.message.TsvColumns;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Writes the records of one task to a part file, which is incomplete until it is finished. */
 public interface PartWriter<T> extends Closeable {
@@ -22,4 +24,9 @@ public interface PartWriter<T> extends Closeable {
 
     /** Writes the remaining bytes and closes the file. */
     Summary finishFile() throws IOException;
+
+    /** Describes the values written so far, if the file is TSV without a null marker. */
+    default Optional<TsvColumns> describeColumns() {
+        return Optional.empty();
+    }
 }

@@ -13,22 +13,31 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Formats a record's components as columns, through one method handle that the JIT inlines. */
 final class TsvLineFormat<T> extends LineFormat<T> {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+    private static final Set<Class<?>> TEXT_TYPES =
+            Set.of(String.class, byte[].class, Character.class, char.class);
 
     private final byte[] nullMarker;
     // An explicit null marker asks for a round trip.
     private final boolean checksRoundTrip;
-    // A dataset of single values is written as plain lines, which readText reads.
-    private final boolean quotesEmptyRows;
+    private final boolean tracksValues;
     private final MethodHandle appendFields;
 
     TsvLineFormat(Class<T> type, TsvOptions options) {
         this.nullMarker = options.nullMarker().orElse(".").getBytes(US_ASCII);
         this.checksRoundTrip = options.nullMarker().isPresent();
-        this.quotesEmptyRows = type.isRecord() && options.equals(TsvOptions.DEFAULT);
+        this.tracksValues =
+                !checksRoundTrip
+                        && (type.isRecord()
+                                ? Stream.of(type.getRecordComponents())
+                                        .map(RecordComponent::getType)
+                                        .anyMatch(TEXT_TYPES::contains)
+                                : TEXT_TYPES.contains(type));
         if (type.isRecord() && type.getRecordComponents().length == 0) {
             throw new IllegalArgumentException("type=" + type.getName() + " has no components");
         }
@@ -36,12 +45,17 @@ final class TsvLineFormat<T> extends LineFormat<T> {
             MethodHandle appender =
                     type.isRecord()
                             ? createRecordAppender(type)
-                            : createFieldAppender(type, "the dataset");
+                            : createColumnAppender(type, 0, "the dataset");
             this.appendFields =
                     appender.asType(methodType(void.class, LineBuffer.class, Object.class));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot access " + type.getName(), exception);
         }
+    }
+
+    @Override
+    public boolean tracksValues() {
+        return tracksValues;
     }
 
     @Override
@@ -56,26 +70,38 @@ final class TsvLineFormat<T> extends LineFormat<T> {
         }
         if (checksRoundTrip) {
             buffer.checkRow(rowStart);
-        } else if (quotesEmptyRows) {
-            buffer.quoteEmptyRow(rowStart);
         }
         buffer.endRow();
     }
 
     private MethodHandle createRecordAppender(Class<?> type) throws ReflectiveOperationException {
         MethodHandle appender = MethodHandles.empty(methodType(void.class, LineBuffer.class, type));
+        int columnIndex = 0;
         for (RecordComponent component : type.getRecordComponents()) {
             Method accessor = component.getAccessor();
             accessor.setAccessible(true);
             String description = "component " + component.getName() + " of " + type.getName();
             MethodHandle appendField =
                     MethodHandles.filterArguments(
-                            createFieldAppender(component.getType(), description),
+                            createColumnAppender(component.getType(), columnIndex++, description),
                             1,
                             LOOKUP.unreflect(accessor));
             appender = MethodHandles.foldArguments(appendField, appender);
         }
         return appender;
+    }
+
+    /** Like {@link #createFieldAppender}, and also tracks the values of a text column. */
+    private MethodHandle createColumnAppender(Class<?> type, int columnIndex, String description)
+            throws ReflectiveOperationException {
+        MethodHandle appender = createFieldAppender(type, description);
+        if (!tracksValues || !TEXT_TYPES.contains(type)) {
+            return appender;
+        }
+        MethodHandle trackValue =
+                MethodHandles.insertArguments(
+                        findAppender("trackValue", int.class, Object.class), 1, columnIndex);
+        return MethodHandles.foldArguments(appender, trackValue.asType(appender.type()));
     }
 
     /** Returns a handle that takes a {@link LineBuffer} and a value of {@code type}. */

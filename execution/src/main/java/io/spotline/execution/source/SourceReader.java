@@ -111,7 +111,12 @@ public final class SourceReader {
         files.forEach(file -> contentsByUri.put(file.getUri(), file.getContent()));
         List<InputSplit> splits =
                 files.stream()
-                        .map(file -> createWholeSplit(file.getUri(), file.getContent().size()))
+                        .map(
+                                file ->
+                                        createWholeSplit(file.getUri(), file.getContent().size())
+                                                .toBuilder()
+                                                .setTsvColumns(file.getTsvColumns())
+                                                .build())
                         .toList();
         List<InputSplit> laterObjects = new ArrayList<>(splits);
         laterObjects.removeIf(split -> split.getObjectLength() == 0);

@@ -13,8 +13,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Tab-separated lines without quoting. Blank lines are skipped. Construction throws {@link
- * IllegalArgumentException} unless the type is a record of scalars.
+ * Tab-separated lines without quoting. Blank lines are skipped, unless {@link WrittenColumns} has
+ * them as rows. Construction throws {@link IllegalArgumentException} unless the type is a record of
+ * scalars.
  */
 public final class TsvFormat<T> implements InputFormat<T> {
     private final Class<T> type;
@@ -62,11 +63,17 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 fieldIndexes = parser.findFieldIndexes(columnNames);
                 rejectQuotedNames(columnNames, fieldIndexes);
             }
-            TabFields fields = new TabFields(lines, options);
+            WrittenColumns written = new WrittenColumns(split, type, fieldIndexes, options);
+            TabFields fields = new TabFields(lines, options, written::isValue);
             // With a null marker, a row of only tabs is a record of empty strings or of nulls.
-            boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty();
-            boolean hasQuotedEmptyRows =
-                    options.equals(TsvOptions.DEFAULT) && !split.usesLegacyRules();
+            boolean skipsEmptyRows =
+                    hasHeader && options.nullMarker().isEmpty() && !written.isDescribed();
+            boolean keepsBlankLines =
+                    columnNames.size() == 1 && written.isValue(0, /* isEmpty= */ true);
+            boolean hasLiteralQuotes =
+                    options.hasLiteralQuotes()
+                            || written.isDescribed()
+                            || (!hasHeader && written.isCommitted());
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];
             while (true) {
@@ -75,7 +82,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                                         && emitIntegerRows(
                                                 lines, integerRows, integers, fieldIndexes, output)
                                 ? fields.splitLine()
-                                : fields.readRow();
+                                : readRow(lines, fields, keepsBlankLines);
                 if (fieldCount == 0) {
                     break;
                 }
@@ -83,9 +90,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 if (skipsEmptyRows && hasOnlyTabs) {
                     continue;
                 }
-                if (hasQuotedEmptyRows) {
-                    fields.unquoteEmptyRow();
-                }
+                written.rejectAmbiguousPeriods(fields);
                 T record;
                 try {
                     if (fieldCount != columnNames.size()) {
@@ -93,7 +98,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                                 "found %d tab-separated columns, expected %d: %.500s"
                                         .formatted(fieldCount, columnNames.size(), columnNames));
                     }
-                    if (!options.hasLiteralQuotes()) {
+                    if (!hasLiteralQuotes) {
                         rejectQuotedFields(fields, fieldIndexes);
                     }
                     record = parser.parseRow(fields, fieldIndexes);
@@ -104,6 +109,15 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 output.emit(record);
             }
         }
+    }
+
+    /** Returns the number of fields, or 0 at the end of the split. */
+    private static int readRow(LineReader lines, TabFields fields, boolean keepsBlankLines)
+            throws IOException {
+        if (keepsBlankLines) {
+            return lines.readLine() ? fields.splitLine() : 0;
+        }
+        return fields.readRow();
     }
 
     /**

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.TsvColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -135,6 +136,10 @@ public final class SideOutputCollector {
     synchronized void addPart(SideOutput part) {
         parts.add(part);
         addFileDigests(part.getFileDigestsMap());
+    }
+
+    public void addTsvColumns(TsvColumns columns) {
+        addPart(SideOutput.newBuilder().setTsvColumns(columns).build());
     }
 
     /** Unlike counts, these are in every later result, because a command can span ranges. */

@@ -16,6 +16,7 @@ import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResolved;
+import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.report.JobReports;
@@ -292,6 +293,12 @@ public final class JobProgress {
                         record.addOutputsBuilder()
                                 .setOutputName(stage.plan.getOutputName())
                                 .setFileSuffix(stage.plan.getFileSuffix());
+                TsvColumns columns = stage.results.sideOutput.sumResults().getTsvColumns();
+                // In a job of an earlier release, some parts may not have reported their columns.
+                if (job.submission.getGraph().getHasTsvColumns()
+                        && columns.getHasAmbiguousValue()) {
+                    output.setTsvColumns(columns);
+                }
                 for (Partition part : stage.partitions) {
                     output.addObjectIds(part.objectId)
                             .addLengths(part.storedBytes)

@@ -1,0 +1,74 @@
+package io.spotline.execution.source;
+
+import io.spotline.api.FileSplit;
+import io.spotline.api.TabFields;
+import io.spotline.api.TsvOptions;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.TsvColumns;
+import java.lang.reflect.RecordComponent;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * The fields of a TSV file that are values although they resemble null, according to the manifest
+ * of the job that wrote it. Only a component of a text type receives such a value.
+ */
+final class WrittenColumns {
+    private final InputSplit object;
+    private final BitSet emptyValueFields = new BitSet();
+    private final BitSet periodValueFields = new BitSet();
+    private final BitSet ambiguousFields = new BitSet();
+
+    /** Component {@code i} of {@code type} is read from field {@code fieldIndexes[i]}. */
+    WrittenColumns(FileSplit split, Class<?> type, int[] fieldIndexes, TsvOptions options) {
+        object =
+                split instanceof ObjectSplit stored
+                        ? stored.split()
+                        : InputSplit.getDefaultInstance();
+        if (!isDescribed()) {
+            return;
+        }
+        TsvColumns columns = object.getTsvColumns();
+        RecordComponent[] components = type.getRecordComponents();
+        for (int index = 0; index < components.length; index++) {
+            Class<?> componentType = components[index].getType();
+            int fieldIndex = fieldIndexes[index];
+            boolean isString = componentType == String.class || componentType == byte[].class;
+            emptyValueFields.set(
+                    fieldIndex, isString && !options.nullMarker().equals(Optional.of("")));
+            if ((isString || componentType == Character.class)
+                    && options.nullMarker().isEmpty()
+                    && columns.getPeriodColumnsList().contains(fieldIndex)) {
+                periodValueFields.set(fieldIndex);
+                ambiguousFields.set(fieldIndex, columns.getNullColumnsList().contains(fieldIndex));
+            }
+        }
+    }
+
+    boolean isCommitted() {
+        return object.getIsCommitted();
+    }
+
+    /** Returns whether the manifest describes the columns, so that each line is a written row. */
+    boolean isDescribed() {
+        return object.getTsvColumns().getHasAmbiguousValue();
+    }
+
+    /** See {@link TabFields.ValuePredicate}. */
+    boolean isValue(int fieldIndex, boolean isEmpty) {
+        return (isEmpty ? emptyValueFields : periodValueFields).get(fieldIndex);
+    }
+
+    /** Throws if a field is a period that can stand for null or for itself. */
+    void rejectAmbiguousPeriods(TabFields fields) {
+        for (int index = ambiguousFields.nextSetBit(0);
+                index >= 0 && index < fields.getFieldCount();
+                index = ambiguousFields.nextSetBit(index + 1)) {
+            if (fields.getLength(index) == 1 && fields.startsWith(index, (byte) '.')) {
+                throw fields.createRowException(
+                        "writeTsv wrote both null and the value \".\" as a period in column %d; write and read the output with TsvOptions.DEFAULT.withNullMarker(\"\\\\N\"), or read each period as null with withNullMarker(\".\")"
+                                .formatted(index + 1));
+            }
+        }
+    }
+}
