@@ -25,6 +25,7 @@ public final class LineReader implements Closeable {
     public static final int MAX_LINE_BYTES = 64 << 20;
 
     private static final int INITIAL_BUFFER_BYTES = 64 << 10;
+    private static final int MAX_APPENDED_LINE_COUNT = 100;
     private static final byte LINE_FEED = '\n';
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
@@ -303,12 +304,14 @@ public final class LineReader implements Closeable {
         if (ByteArrays.findByte(buffer, position, end, (byte) '\r') >= end - 1) {
             return;
         }
-        // An editor may have appended a line feed.
-        int nextByte = peekFirstByte(1);
-        if (nextByte < 0 || nextByte == LINE_FEED || nextByte == '\r') {
-            throw new MalformedRecordException(
-                    "line 1: lines end with CR; convert them to LF or CRLF");
+        // An editor may have appended empty lines.
+        for (int lineIndex = 1; lineIndex <= MAX_APPENDED_LINE_COUNT; lineIndex++) {
+            int firstByte = peekFirstByte(lineIndex);
+            if (firstByte >= 0 && firstByte != LINE_FEED && firstByte != '\r') {
+                return;
+            }
         }
+        throw new MalformedRecordException("line 1: lines end with CR; convert them to LF or CRLF");
     }
 
     private void skipPartialLine() throws IOException {

@@ -19,7 +19,6 @@ final class HeaderDefinitions {
     private final Predicate<LineReader> isHeaderLine;
     private final Function<LineReader, Optional<Definition>> findDefinition;
     private final Map<String, String> valuesByName = new HashMap<>();
-    private boolean isFirstHeaderRead;
 
     HeaderDefinitions(
             FileSplit split,
@@ -30,44 +29,47 @@ final class HeaderDefinitions {
         this.findDefinition = findDefinition;
     }
 
-    /**
-     * Throws if the current header line contradicts an earlier one. A part of a file cannot see the
-     * headers in other parts, so it accepts only the first header's definitions.
-     */
+    /** Throws if the current header line contradicts an earlier one of the file. */
     void checkLine(LineReader lines) {
         Definition definition = findDefinition.apply(lines).orElse(null);
         if (definition == null) {
             return;
         }
-        if (!split.isWholeFile() && !isFirstHeaderRead) {
-            readFirstHeader();
+        if (!split.isWholeFile() && !valuesByName.containsKey(definition.name())) {
+            readDefinitions(definition.name());
         }
         String knownValue = valuesByName.putIfAbsent(definition.name(), definition.value());
-        if (knownValue == null ? !split.isWholeFile() : !knownValue.equals(definition.value())) {
+        if (knownValue != null && !knownValue.equals(definition.value())) {
             throw lines.createException(
-                    "%.200s has %.200s, but %.200s; read concatenated files separately or, if the job does not depend on their headers, use allowDifferentHeaders()"
-                            .formatted(
-                                    definition.name(),
-                                    definition.value(),
-                                    knownValue == null
-                                            ? "the first header of this split file lacks it"
-                                            : knownValue + " in an earlier header line"));
+                    "%.200s has %.200s, but %.200s in an earlier header line; read concatenated files separately or, if the job does not depend on their headers, use allowDifferentHeaders()"
+                            .formatted(definition.name(), definition.value(), knownValue));
         }
     }
 
-    private void readFirstHeader() {
+    /**
+     * Reads the file from its start, because other splits can define {@code name} earlier. Stops
+     * after the first header if that defines it. Otherwise reads the whole file, so that no later
+     * name needs another pass.
+     */
+    private void readDefinitions(String name) {
         try (LineReader lines = LineReader.open(split.getWholeFile())) {
-            while (lines.readNonBlankLine() && isHeaderLine.test(lines)) {
-                findDefinition
-                        .apply(lines)
-                        .ifPresent(
-                                definition ->
-                                        valuesByName.putIfAbsent(
-                                                definition.name(), definition.value()));
+            boolean isInFirstHeader = true;
+            while (lines.readNonBlankLine()) {
+                if (isHeaderLine.test(lines)) {
+                    findDefinition
+                            .apply(lines)
+                            .ifPresent(
+                                    definition ->
+                                            valuesByName.putIfAbsent(
+                                                    definition.name(), definition.value()));
+                } else if (isInFirstHeader && valuesByName.containsKey(name)) {
+                    return;
+                } else {
+                    isInFirstHeader = false;
+                }
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        isFirstHeaderRead = true;
     }
 }

@@ -124,6 +124,22 @@ class TextFormatsTest {
     }
 
     @Test
+    void comparesLaterHeadersAtEverySplitSize() throws IOException {
+        String lane = "@RG\tID:%s\tSM:%s\nr\t4\t*\t0\t0\t*\t*\t0\t0\tA\tI\n";
+        String valid = lane.repeat(3).formatted(1, "a", 2, "a", 2, "a");
+        String conflicting = lane.repeat(3).formatted(1, "a", 2, "a", 2, "b");
+        for (int size = 1; size <= valid.length(); size++) {
+            int splitBytes = size;
+            assertThat(InMemorySplit.readRecords(new SamFormat(), valid, splitBytes)).hasSize(3);
+            assertThatThrownBy(
+                            () ->
+                                    InMemorySplit.readRecords(
+                                            new SamFormat(), conflicting, splitBytes))
+                    .hasMessageContaining("read group 2");
+        }
+    }
+
+    @Test
     void readsWrappedFastqAtEverySplitSize() throws IOException {
         String text = "@a\nAC\n+\nII\n@b\nAC\nGT\n+\n@I\n+I\n".repeat(3);
         for (int splitBytes = 1; splitBytes < text.length(); splitBytes++) {

@@ -40,6 +40,9 @@ class MisreadTablesTest {
         assertRefused(new TextFormat(), "a\rb\n", "lines end with CR");
         assertThat(readRecords(new TextFormat(), "1%\r2%\ndone\n"))
                 .containsExactly("1%\r2%", "done");
+        assertThat(readRecords(new TextFormat(), "1%\r2%\n\ndone\n"))
+                .containsExactly("1%\r2%", "", "done");
+        assertRefused(new TextFormat(), "a\rb\n\r\n\n", "lines end with CR");
     }
 
     @Test
