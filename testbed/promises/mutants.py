@@ -42,8 +42,8 @@ MUTANTS = {
     ),
     "exports": Mutant(
         "OutputExporter",
-        "progress.set(start);",
-        "progress.set(start); store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]);",
+        "ParallelTransfers.transferFiles(\n                    missingFiles,",
+        "store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]); ParallelTransfers.transferFiles(missingFiles,",
         "coordinator_pause",
         RETENTION_SEEDS,
     ),
@@ -61,7 +61,7 @@ MUTANTS = {
         "coordinator_pause",
     ),
     "output_visibility": Mutant(
-        "JobFinisher",
+        "JobPublisher",
         "publisher.publishOutput(",
         "if (Math.random() < 0.5) publisher.publishOutput(",
         "coordinator_pause",
@@ -116,7 +116,7 @@ MUTANTS = {
     ),
     "submissions": Mutant(
         "LeaderService",
-        "awaitDecision();\n        }\n        return reporter.findLoggedReport(jobId).orElseThrow();",
+        "awaitDecision();\n        }\n        leader.getPublisher().awaitMarker(jobId);\n        return reporter.findLoggedReport(jobId).orElseThrow();",
         "} return reporter.createReport(jobId);",
         "coordinator_pause",
     ),
@@ -170,8 +170,8 @@ MUTANTS = {
     ),
     "cleanup": Mutant(
         "JobFinisher",
-        "context.store().deletePrefix(job.getCheckpointUri())",
-        "{}",
+        ".deletePrefix(\n                                            context.layout().getCheckpointUri(job.getJobId()))",
+        ".toString()",
         "coordinator_pause",
     ),
     "internal_errors": Mutant(
