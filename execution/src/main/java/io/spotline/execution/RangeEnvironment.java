@@ -28,7 +28,7 @@ public interface RangeEnvironment {
 
     /**
      * Takes the finished piece or run {@code info} from the output path, which is then written
-     * again.
+     * again. Operators call {@code TaskContext.storePiece}, which checks the piece first.
      */
     void storePiece(PartitionInfo info) throws IOException;
 

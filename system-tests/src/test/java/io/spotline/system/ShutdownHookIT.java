@@ -4,10 +4,13 @@ import static io.spotline.system.TestCluster.OUTPUT_URI;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.system.jobs.DividedShutdownHookJob;
 import io.spotline.system.jobs.MisbehavingJob.Fault;
 import io.spotline.system.jobs.ShutdownHookJob;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** No result of a task is used if the shutdown hooks of its job started before its end. */
@@ -37,6 +40,29 @@ class ShutdownHookIT extends WorkerFaultFixture {
         Files.createFile(getControlFile("released"));
 
         awaitNumbers(jobId, 1);
+    }
+
+    @Test
+    void discardsThePiecesThatEndAfterAnotherJobCalledExit() throws Exception {
+        cluster = new TestCluster(directory, getClass().getSimpleName(), 3, 2);
+        int rowCount = 1200;
+        Path input = directory.resolve("input");
+        Files.write(input, IntStream.range(0, rowCount).mapToObj(String::valueOf).toList());
+        submitFault(Fault.EXIT_AFTER_RELEASE);
+        String jobId =
+                cluster.submitJob(
+                        DividedShutdownHookJob.class,
+                        Map.of("input", input.toString()),
+                        OUTPUT_URI,
+                        "adaptive");
+        cluster.awaitReport(
+                jobId,
+                "several pieces are stored",
+                job -> job.getSplitCount() > 0 && job.getComputeSeconds() > 10);
+
+        Files.createFile(getControlFile("released"));
+
+        awaitNumbers(jobId, rowCount);
     }
 
     private String startJobWithHook() throws Exception {

@@ -70,7 +70,7 @@ public final class PieceOutput<T> extends Operator<T> {
 
     private void startNextPiece(long position) {
         try {
-            environment.storePiece(task.attachSideOutput(finishPiece(position)));
+            task.storePiece(environment, finishPiece(position));
             file = openFile(task);
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);

@@ -29,7 +29,7 @@ public final class RunWriter {
 
     private void storeRun(long endPosition) {
         try {
-            environment.storePiece(task.attachSideOutput(writeRun(endPosition)));
+            task.storePiece(environment, writeRun(endPosition));
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);
         }

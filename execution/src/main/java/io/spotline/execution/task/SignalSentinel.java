@@ -10,7 +10,7 @@ import java.time.Duration;
  * down signals all processes, and a command may react by exiting with status 0 and partial output.
  * The sentinel's exit reveals such a signal. Like the commands, it has a session of its own.
  */
-final class SignalSentinel {
+final class SignalSentinel implements AutoCloseable {
     // Signals to several processes are not simultaneous, and have no defined order.
     private static final Duration SIGNAL_TIMEOUT = Duration.ofMillis(200);
     private static final int SIGNAL_STATUS_BASE = 128;
@@ -35,10 +35,14 @@ final class SignalSentinel {
             wasInterrupted = true;
             throw new InterruptedIOException("interrupted while waiting for the signal sentinel");
         } finally {
-            process.destroyForcibly();
             if (wasInterrupted) {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly();
     }
 }

@@ -133,11 +133,13 @@ public final class TaskContext {
         return sideOutput;
     }
 
-    /** Moves the side output so far to {@code piece}, which is not the attempt's last. */
-    public PartitionInfo attachSideOutput(PartitionInfo piece) {
-        return sideOutput == null
-                ? piece
-                : piece.toBuilder().setSideOutput(sideOutput.takeSideOutput()).build();
+    /** Stores {@code piece}, which is not the attempt's last, with the side output so far. */
+    public void storePiece(RangeEnvironment range, PartitionInfo piece) throws IOException {
+        checkResult();
+        range.storePiece(
+                sideOutput == null
+                        ? piece
+                        : piece.toBuilder().setSideOutput(sideOutput.takeSideOutput()).build());
     }
 
     public boolean allowsBadRecords() {
@@ -263,6 +265,18 @@ public final class TaskContext {
                 recordIoFailure(exception);
             }
         }
+        try (var _ = signalSentinel) {
+            checkResult();
+        } catch (TaskAbortException abort) {
+            throw abort.getFailure();
+        }
+        return result.build();
+    }
+
+    /**
+     * Throws unless the records so far are valid. Every piece, run and final result passes here.
+     */
+    private void checkResult() {
         if (signalSentinel != null) {
             try {
                 signalSentinel.checkNoSignal();
@@ -275,9 +289,8 @@ public final class TaskContext {
             }
         }
         if (firstFailure != null) {
-            throw firstFailure.getFailure();
+            throw firstFailure;
         }
-        return result.build();
     }
 
     /** Throws the task's first failure, if any. */

@@ -2,11 +2,16 @@ package io.spotline.execution.pipe;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.spotline.api.Command;
+import io.spotline.api.Dataset;
 import io.spotline.api.Job;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.TestJobs;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.message.FailureKind;
 import java.nio.file.Files;
@@ -72,6 +77,37 @@ class CommandIsolationTest {
                                                 }));
 
         assertThat(failure).hasMessageContaining("interrupted by signal 15");
+    }
+
+    /** A piece or run outlives its attempt, so the check at the attempt's end is too late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesNoPieceAfterASignalToAllProcesses(boolean hasShuffle) throws Exception {
+        otherChildren = ProcessHandle.current().children().toList();
+        String input = Files.writeString(directory.resolve("input"), "a\n".repeat(50)).toString();
+        Command command = Command.create("cat").withBatchBytes(2);
+        Job job =
+                pipeline -> {
+                    Dataset<String> lines =
+                            pipeline.readText(input)
+                                    .pipe(command, line -> line)
+                                    .map(
+                                            String.class,
+                                            line -> {
+                                                signalChildren();
+                                                return line;
+                                            });
+                    (hasShuffle ? lines.repartition() : lines).writeText("lines", line -> line);
+                };
+
+        for (int seed = 0; seed < 4; seed++) {
+            try (RandomlyDividedJob divided =
+                    new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), seed)) {
+                assertThatThrownBy(() -> TestJobs.runJob(divided, TestJobs.LARGE_BUDGET))
+                        .hasMessageContaining("interrupted by signal 15");
+                assertThat(divided.getPieceCount()).isZero();
+            }
+        }
     }
 
     @Test

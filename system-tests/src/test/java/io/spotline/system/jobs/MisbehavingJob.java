@@ -22,6 +22,7 @@ public final class MisbehavingJob implements Job {
     public enum Fault {
         NONE,
         EXIT,
+        EXIT_AFTER_RELEASE,
         EXIT_IN_OWN_THREAD,
         EXIT_IN_COMMON_POOL,
         EXIT_IN_DEFINE,
@@ -34,6 +35,7 @@ public final class MisbehavingJob implements Job {
         IDLE_THREADS,
         SHUTDOWN_HOOK,
         CHILD_PROCESS,
+        SECRET_ON_INHERITED_STDOUT,
         ENDLESS_LOOP
     }
 
@@ -64,6 +66,12 @@ public final class MisbehavingJob implements Job {
         switch (fault) {
             case NONE, EXIT_IN_DEFINE -> {}
             case EXIT -> System.exit(0);
+            case EXIT_AFTER_RELEASE -> {
+                while (!Files.exists(control.resolve("released"))) {
+                    Thread.sleep(10);
+                }
+                System.exit(0);
+            }
             case EXIT_IN_OWN_THREAD -> Thread.ofPlatform().start(() -> System.exit(4)).join();
             case EXIT_IN_COMMON_POOL -> CompletableFuture.runAsync(() -> System.exit(6)).join();
             case SEGMENTATION_FAULT -> readNullPointer();
@@ -87,6 +95,11 @@ public final class MisbehavingJob implements Job {
             }
             case SHUTDOWN_HOOK -> Runtime.getRuntime().addShutdownHook(new Thread(() -> {}));
             case CHILD_PROCESS -> runShell("sleep 600 & echo $! >" + control.resolve("child"));
+            case SECRET_ON_INHERITED_STDOUT ->
+                    new ProcessBuilder("printenv", "AWS_SECRET_ACCESS_KEY")
+                            .inheritIO()
+                            .start()
+                            .waitFor();
             case ENDLESS_LOOP -> {
                 Files.writeString(control.resolve("looping"), "");
                 loopForever();

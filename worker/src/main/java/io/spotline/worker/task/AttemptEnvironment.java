@@ -13,7 +13,6 @@ import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.log.AttemptLog;
 import io.spotline.worker.process.JobActivity;
-import io.spotline.worker.process.JvmShutdown;
 import io.spotline.worker.shuffle.InputFetch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -79,7 +78,6 @@ final class AttemptEnvironment implements TaskEnvironment {
             }
             throw e;
         } finally {
-            JvmShutdown.blockIfStarted();
             source.closeStreams();
             if (scratchDirectory != null) {
                 DataDirectory.deleteTree(scratchDirectory);

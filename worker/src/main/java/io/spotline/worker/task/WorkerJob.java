@@ -23,6 +23,7 @@ import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.process.JobActivity;
 import io.spotline.worker.process.JobIdentity;
+import io.spotline.worker.process.JvmShutdown;
 import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.LocationTable;
 import java.io.IOException;
@@ -158,9 +159,10 @@ final class WorkerJob {
      * Runs {@code resultHandler} on the loop, unless the JVM's settings may have changed the
      * result. Job threads must pass every result of job code this way: a partition, piece, run,
      * extract, sink part, position count, loaded job or failure. If the jar is damaged, the
-     * attempts are aborted first.
+     * attempts are aborted first. If the JVM's shutdown has started, this method never returns.
      */
     void postResult(Runnable resultHandler) {
+        JvmShutdown.blockIfStarted();
         Installation current = installation;
         if (current != null) {
             current.code()
