@@ -419,6 +419,18 @@ class Clients:
                 paths += [name for name in list_files(directory) if "/." in f"/{name}"]
         return paths
 
+    def read_file_times(self) -> dict[str, float]:
+        """Return the last status change of each file, by its name in `list_temporary_objects`."""
+        file_times = {}
+        for prefix, directory in (
+            ("", self.deployment.output_directory),
+            (f"{STORE_PATH}/", self.deployment.store_directory),
+        ):
+            for name, path in (list_files(directory) if directory else {}).items():
+                with contextlib.suppress(FileNotFoundError):
+                    file_times[prefix + name] = path.stat().st_ctime
+        return file_times
+
     def is_store_clean(self, outputs: list[OutputRead]) -> bool:
         """Only the checks know which file lists of a published output are committed."""
         return not self.store.list_unfinished_uploads() and all(
@@ -512,6 +524,7 @@ class Clients:
                 self.list_temporary_objects(outputs),
                 self.store.list_unfinished_uploads(),
                 count_hanging_commands() if has_commands else 0,
+                self.read_file_times(),
             )
         )
         for path in self.store.list_objects("cluster/state/decisions/"):

@@ -151,6 +151,16 @@ CONFIGURATIONS = {
             "fleet_resize",
         ),
     ),
+    17: Configuration(
+        worker_count=8,
+        worker_disk_budget="8m",
+        slow_job_kinds=SHUFFLE_JOB_KINDS,
+        slow_job_delays_millis=(20, 40, 40, 100),
+        baseline_kinds=SHUFFLE_JOB_KINDS,
+        grid_fraction=0.5,
+        has_default_ports=True,
+        fault_names=("half_fleet_and_leader_loss",) * 8,
+    ),
 }
 
 
@@ -188,7 +198,7 @@ def get_configuration(seed: int) -> Configuration:
     if configuration.has_mixed_locales and seed % 4 == 0:
         # Only another job can then be the cause of other formats.
         return replace(configuration, has_mixed_locales=False)
-    if configuration.slow_job_kinds == SHUFFLE_JOB_KINDS:
+    if "worker_store_partition" in configuration.fault_names:
         misconfigurations = ("", "wrong_endpoint", "", "wrong_secret", "")
         return replace(configuration, misconfiguration=misconfigurations[seed % 5])
     return configuration

@@ -30,6 +30,8 @@ UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 # Below the 15 s after which the failures of the only remaining worker rightly fail a job.
 BROKEN_WORKER_SECONDS = 8
+# The longest exceeds the 75 s after which the check `stalls` rejects an idle running job.
+REPLACEMENT_DELAYS_SECONDS = (15, 30, 90)
 
 
 class ExtendedFaults(ClusterFaults):
@@ -117,6 +119,19 @@ class ExtendedFaults(ClusterFaults):
             for worker in workers:
                 worker.start_process()
         self.sleep_randomly(2, 4)
+
+    def inject_half_fleet_and_leader_loss(self) -> None:
+        """Lose both at once. The survivors rebuild the lost data before replacements start."""
+        workers = self.generator.sample(self.workers, (len(self.workers) + 1) // 2)
+        self.wait_for_task_progress()
+        leader = self.find_leader()
+        with self.reserve_resources(*workers, leader):
+            with self.stop_nodes("coordinator_kill", [leader]):
+                self.revoke_workers("half_fleet_and_leader_loss", workers)
+                self.sleep_randomly(2, 8)
+            time.sleep(self.generator.choice(REPLACEMENT_DELAYS_SECONDS))
+            for worker in workers:
+                worker.start_process()
 
     def inject_multiple_empty_disks(self) -> None:
         """At least one member keeps its disk, so the group must repair itself."""

@@ -158,6 +158,8 @@ class FinalState:
     temporary_objects: list[str]
     unfinished_uploads: list[str] = field(default_factory=list)
     hanging_command_count: int = 0
+    # The last status change of each temporary object in a directory, which has no request log.
+    file_times: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass

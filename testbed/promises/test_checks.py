@@ -287,6 +287,37 @@ class CheckTest(HistoryTestCase):
             TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"),
         )
 
+    def test_excuses_only_the_lineage_of_a_corrupt_checkpoint(self) -> None:
+        self.events += [
+            ProcessEvent("worker1-1", "start", 14),
+            TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"),
+        ]
+        for path, time in ((CHECKPOINT.replace("/0/", "/2/"), 14), (CHECKPOINT, 15.5)):
+            corruption = Fault("checkpoint_corruption", time, [path])
+            self.assert_violation("no_rollback", "ran on the later", corruption)
+        self.events.append(Fault("checkpoint_corruption", 14, [CHECKPOINT]))
+        self.assertEqual({}, find_violations(History(self.events)))
+
+    def test_excuses_only_one_sample_of_a_reused_stage(self) -> None:
+        self.decisions[0].records.append(
+            {"job_id": JOB_ID, "kind": "reused", "stage": 0, "paths": []}
+        )
+        self.events += [
+            ProcessEvent("worker1-1", "start", 14),
+            TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"),
+        ]
+        self.assertNotIn("no_rollback", find_violations(History(self.events)))
+        other_task = TaskEvent("job", "probe-read", 1, "start", 15, "worker1-1")
+        self.assert_violation("no_rollback", "ran on the later", other_task)
+
+    def test_excuses_unlogged_object_only_after_an_earlier_store_kill(self) -> None:
+        self.events.remove(self.upload)
+        self.events.append(ProcessEvent("store-2", "start", 21))
+        late_kill = ProcessEvent("store-1", "kill", 20)
+        self.assert_violation("checkpoint_durability", "was not stored", late_kill)
+        self.events.append(ProcessEvent("store-1", "kill", 12))
+        self.assertEqual({}, find_violations(History(self.events)))
+
     def test_rejects_acknowledgement_before_logging(self) -> None:
         self.submit.end = 10.4
         self.assert_violation("submissions", "before it was in the decision log")
@@ -379,7 +410,27 @@ class CheckTest(HistoryTestCase):
     def test_rejects_progress_with_too_few_workers(self) -> None:
         self.submission.min_worker_count = 2
         self.assert_violation("stalls", "was running with fewer")
-        self.assert_violation("stalls", "without ever having enough workers")
+        self.assert_violation("stalls", "completed with fewer")
+
+    def test_rejects_completion_of_tasks_in_a_shortage(self) -> None:
+        self.submission.min_worker_count = 2
+        self.saved_report.reports[0] |= {"state": "stalled", "stall_reason": "workers"}
+        self.events += [
+            ProcessEvent("worker1-1", "start", 0),
+            ProcessEvent("worker1-1", "kill", 11),
+        ]
+        self.assertEqual({}, find_violations(History(self.events)))
+        late_end = TaskEvent("job", "probe-final", 0, "end", 15.5, "worker0-1")
+        self.assert_violation("stalls", "completed with fewer", late_end)
+
+    def test_rejects_running_job_while_its_workers_are_paused(self) -> None:
+        self.events += [
+            Fault("worker_pause", 9, ["worker0-1"]),
+            Fault("resume", 15, ["worker0-1"]),
+        ]
+        self.assert_violation("stalls", "was running with fewer")
+        self.events.append(Fault("resume", 13, ["coordinator0-1"]))
+        self.assertEqual({}, find_violations(History(self.events)))
 
     def test_rejects_running_job_without_progress(self) -> None:
         calls = [
@@ -504,6 +555,18 @@ class CheckTest(HistoryTestCase):
     def test_rejects_remaining_checkpoint(self) -> None:
         self.final_state.temporary_objects.append(CHECKPOINT)
         self.assert_violation("cleanup", "remains")
+
+    def test_excuses_only_uploads_after_the_second_cleanup(self) -> None:
+        path = f"{CHECKPOINT}e"
+        self.final_state.temporary_objects.append(path)
+        self.assert_violation("cleanup", "remains")
+        self.assert_violation(
+            "cleanup", "remains", create_request("PUT_OBJECT", path, 20)
+        )
+        self.final_state.file_times[path] = 20
+        self.assert_violation("cleanup", "remains")
+        self.final_state.file_times[path] = 28
+        self.assertEqual({}, find_violations(History(self.events)))
 
     def test_rejects_abandoned_multipart_upload(self) -> None:
         self.final_state.unfinished_uploads.append(CHECKPOINT)

@@ -68,7 +68,7 @@ def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
                 ]
                 is_unlogged = not write_times and (
                     timeline.settings.has_directory_store
-                    or timeline.was_store_restarted(job.submission.time)
+                    or timeline.was_store_stopped(job.submission.time, record.latest)
                 )
                 if (
                     min(write_times, default=math.inf) > record.latest
@@ -178,6 +178,36 @@ def check_checkpoint_reports(timeline: Timeline) -> Iterator[str]:
             yield f"{job}: a checkpoint was repaired, but the report shows no corruption"
 
 
+def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
+    """Return when the first object was corrupted whose repair can need tasks of `stage`."""
+    paths: set[str] = set()
+    if reused := job.find_record("reused", stage):
+        paths.update(reused.fields["paths"])
+    return min(
+        [
+            *(
+                fault.time
+                for fault in timeline.select_faults("checkpoint_corruption")
+                for path in fault.targets
+                if path in paths or job.is_checkpoint_object(path, stage)
+            ),
+            *(
+                get_corruption_time(timeline, job, consumer)
+                for consumer in job.list_consumers(stage)
+            ),
+        ],
+        default=math.inf,
+    )
+
+
+def is_sample_input(job: Job, stage: int) -> bool:
+    """docs/resume.md: a reused stage that is no output can have a sample, which needs its inputs."""
+    return any(
+        job.find_record("reused", consumer) and job.list_consumers(consumer)
+        for consumer in job.list_consumers(stage)
+    )
+
+
 def check_no_rollback(timeline: Timeline) -> Iterator[str]:
     """No task of a saved stage, or of one that saved stages cover, is leased again.
 
@@ -185,17 +215,24 @@ def check_no_rollback(timeline: Timeline) -> Iterator[str]:
     if the task's worker process is younger than the record.
     """
     for job in timeline.jobs:
-        if timeline.was_checkpoint_corrupted(job):
-            continue
+        sample_indexes: dict[int, int] = {}
         for event in job.task_events:
             stage = job.find_stage(event.operator)
-            # docs/resume.md: a sample of a reused stage is rebuilt, with the inputs that it needs.
-            if job.find_record("reused", stage):
-                continue
             record = job.find_record("saved", stage)
             safe_time = min(
                 record.latest if record else math.inf,
                 get_cover_time(job, stage, lambda covering: covering.latest),
             )
-            if timeline.start_times[event.process] > safe_time + timeline.tolerance:
-                yield f"{job}: stage={stage} was saved or covered at {safe_time:.3f}, and ran on the later {event.process}"
+            if (
+                timeline.start_times[event.process] <= safe_time + timeline.tolerance
+                or event.time > get_corruption_time(timeline, job, stage)
+                or is_sample_input(job, stage)
+            ):
+                continue
+            # A reused stage has at most one sample.
+            if job.find_record("reused", stage) and (
+                sample_indexes.setdefault(stage, event.partition_index)
+                == event.partition_index
+            ):
+                continue
+            yield f"{job}: stage={stage} was saved or covered at {safe_time:.3f}, and ran on the later {event.process}"

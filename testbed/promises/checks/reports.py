@@ -27,51 +27,94 @@ PROGRESS_FIELDS = (
 WALL_TIME_TOLERANCE_SECONDS = 1
 # The leader replicates each job's accounting at this interval.
 ACCOUNTING_INTERVAL_SECONDS = 1
+# The leader deletes an ended job's objects at once, after this delay, and after 10 minutes.
+SECOND_CLEANUP_SECONDS = 10
+# The fault `resume` is recorded after the signal.
+RESUME_SLACK_SECONDS = 0.5
 ROUNDING_SECONDS = 1e-6
 DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
 
 
+def list_worker_changes(
+    timeline: Timeline, includes_pauses: bool
+) -> list[tuple[float, str, bool]]:
+    """Return the time, the node's name, and whether its worker is available from then on."""
+    changes = [
+        (event.time, event.process, event.step == "start")
+        for event in timeline.process_events
+    ]
+    if includes_pauses:
+        for fault in timeline.select_faults("worker_pause", "resume"):
+            is_resume = fault.name == "resume"
+            time = fault.time - RESUME_SLACK_SECONDS * is_resume
+            changes += [(time, target, is_resume) for target in fault.targets]
+    # A node has one process at a time, so a start after a power loss replaces it.
+    return [
+        (time, process.split("-")[0], is_available)
+        for time, process, is_available in sorted(changes, key=lambda change: change[0])
+        if process.startswith("worker")
+    ]
+
+
 def list_shortages(
-    timeline: Timeline, min_worker_count: int
+    timeline: Timeline, min_worker_count: int, includes_pauses: bool
 ) -> list[tuple[float, float]]:
-    """Return the periods in which fewer than `min_worker_count` worker processes existed."""
+    """Return the periods in which fewer than `min_worker_count` workers were available."""
     periods: list[tuple[float, float]] = []
-    processes: set[str] = set()
+    nodes: set[str] = set()
     start = -math.inf
-    for event in timeline.process_events:
-        if not event.process.startswith("worker"):
-            continue
-        was_short = len(processes) < min_worker_count
-        # A node has one process at a time, so a start after a power loss replaces it.
-        node_name = event.process.split("-")[0]
-        if event.step == "start":
-            processes.add(node_name)
+    for time, node, is_available in list_worker_changes(timeline, includes_pauses):
+        was_short = len(nodes) < min_worker_count
+        if is_available:
+            nodes.add(node)
         else:
-            processes.discard(node_name)
-        if was_short and len(processes) >= min_worker_count:
-            periods.append((start, event.time))
+            nodes.discard(node)
+        if was_short and len(nodes) >= min_worker_count:
+            periods.append((start, time))
         elif not was_short:
-            start = event.time
-    return (
-        [*periods, (start, math.inf)] if len(processes) < min_worker_count else periods
-    )
+            start = time
+    return [*periods, (start, math.inf)] if len(nodes) < min_worker_count else periods
+
+
+def list_coordinator_resume_times(timeline: Timeline) -> list[float]:
+    return [
+        fault.time
+        for fault in timeline.select_faults("resume")
+        if any(target.startswith("coordinator") for target in fault.targets)
+    ]
+
+
+def get_last_finish_time(job: Job) -> float:
+    """Return the time by which each task had ended once, or that of the submission."""
+    finish_times: dict[tuple[str, int], float] = {}
+    for event in job.task_events:
+        if event.step == "end" and event.time < job.get_earliest_time("commit"):
+            task = (event.operator, event.partition_index)
+            finish_times[task] = min(event.time, finish_times.get(task, math.inf))
+    return max([job.submission.time, *finish_times.values()])
 
 
 def check_stalls(timeline: Timeline) -> Iterator[str]:
-    """In a shortage of workers a job is stalled with a reason, and a new one never completes."""
+    """In a shortage of workers a job is stalled with a reason, and completes only if its tasks had ended."""
+    resume_times = list_coordinator_resume_times(timeline)
     for job in timeline.jobs:
-        for start, end in list_shortages(timeline, job.submission.min_worker_count):
+        count = job.submission.min_worker_count
+        shortages = set(list_shortages(timeline, count, includes_pauses=False))
+        # Only a timeout reveals a paused worker, and it restarts when a coordinator resumes.
+        shortages |= {
+            (max([start, *(time for time in resume_times if time < end)]), end)
+            for start, end in list_shortages(timeline, count, includes_pauses=True)
+        }
+        finish_time = get_last_finish_time(job)
+        for start, end in sorted(shortages):
             detection_time = start + STALL_DETECTION_SECONDS
             for call, report in job.observations:
                 if call.start < detection_time or call.end > end - timeline.tolerance:
                     continue
                 if report["state"] == "running":
-                    yield f"{job} was running with fewer than min_worker_count={job.submission.min_worker_count} workers, by {call.operation}"
-                elif (
-                    report["state"] == "completed"
-                    and job.submission.time > detection_time
-                ):
-                    yield f"{job} completed without ever having enough workers"
+                    yield f"{job} was running with fewer than min_worker_count={count} workers, by {call.operation}"
+                elif report["state"] == "completed" and finish_time > detection_time:
+                    yield f"{job} completed with fewer than min_worker_count={count} workers"
         for call, report in job.observations:
             if (
                 call.operation == "get"
@@ -97,11 +140,7 @@ def find_idle_running_periods(job: Job) -> Iterator[str]:
 
 def check_store_outages(timeline: Timeline) -> Iterator[str]:
     """While the store is unreachable, a job is stalled unless its end was logged before."""
-    resume_times = [
-        fault.time
-        for fault in timeline.select_faults("resume")
-        if any(target.startswith("coordinator") for target in fault.targets)
-    ]
+    resume_times = list_coordinator_resume_times(timeline)
     for outage in timeline.select_faults("store_unreachable"):
         for job in timeline.jobs:
             for call, report in job.observations:
@@ -300,7 +339,7 @@ def is_committed_file_list(job: Job, path: str) -> bool:
 
 
 def check_cleanup(timeline: Timeline) -> Iterator[str]:
-    """An ended job leaves no object in the store, except uploads that arrived after its end and its retention."""
+    """An ended job leaves no object in the store, except uploads that arrived after its second cleanup."""
     remainders = [
         (path, timeline.writes.get(path, []))
         for path in timeline.final_state.temporary_objects
@@ -328,8 +367,18 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
             if job.get_final_state() in TERMINAL_STATES
             else None
         )
-        upload_time = max((write.end for write in writes), default=math.inf)
-        if ended and upload_time < max(ended.earliest, job.get_release_time()):
+        if not ended:
+            continue
+        cleanup_time = max(ended.earliest, job.get_release_time())
+        # A step of the leader's clock can shorten the delay.
+        if not timeline.select_faults("clock_step"):
+            cleanup_time += SECOND_CLEANUP_SECONDS - WALL_TIME_TOLERANCE_SECONDS
+        upload_times = [write.end for write in writes]
+        if path in timeline.final_state.file_times:
+            upload_times.append(timeline.final_state.file_times[path])
+        if max(upload_times, default=-math.inf) < cleanup_time and (
+            upload_times or not timeline.was_store_stopped(cleanup_time, math.inf)
+        ):
             yield f"{job} has ended, and {path} remains"
 
 

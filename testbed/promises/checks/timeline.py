@@ -107,6 +107,10 @@ class Job:
         deletions = self.select_calls("delete_retained", 200)
         return min((call.end for call in deletions), default=math.inf)
 
+    def is_checkpoint_object(self, path: str, stage: int) -> bool:
+        prefixes = tuple(f"{CHECKPOINT_PREFIX}{job_id}/{stage}/" for job_id in self.ids)
+        return path.startswith(prefixes) and STORE_COPY_MARKER not in path
+
     def list_consumers(self, stage_index: int) -> list[int]:
         # Of a partitioned table, only the stage that shuffles it reads any partition.
         unread_kinds = (
@@ -242,11 +246,17 @@ class Timeline:
             for process, start in self.start_times.items()
         )
 
-    def was_checkpoint_corrupted(self, job: Job, stage: int | None = None) -> bool:
-        suffix = "" if stage is None else f"{stage}/"
-        prefixes = tuple(f"{CHECKPOINT_PREFIX}{job_id}/{suffix}" for job_id in job.ids)
+    def was_store_stopped(self, start: float, end: float) -> bool:
+        """A store that is killed can apply a write without logging it."""
         return any(
-            path.startswith(prefixes) and STORE_COPY_MARKER not in path
+            process.startswith("store")
+            and start - self.tolerance < time < end + self.tolerance
+            for process, time in self.end_times.items()
+        )
+
+    def was_checkpoint_corrupted(self, job: Job, stage: int) -> bool:
+        return any(
+            job.is_checkpoint_object(path, stage)
             for fault in self.select_faults("checkpoint_corruption")
             for path in fault.targets
         )
