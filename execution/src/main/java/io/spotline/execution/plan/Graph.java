@@ -151,10 +151,6 @@ final class Graph {
         return SideOutputCollector.createCounter(name, counterNames.indexOf(name));
     }
 
-    boolean hasCounters() {
-        return !counterNames.isEmpty();
-    }
-
     void allowBadRecords(int maxCount, String outputName) {
         checkOpen();
         if (rejectsOutput != null || !nodes.isEmpty()) {

@@ -136,8 +136,7 @@ final class GraphDataset<T> implements Dataset<T> {
             LookupFunction<T, K, V, R> function) {
         GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
         PartitionedLookup<T, K, V> lookup =
-                new PartitionedLookup<>(
-                        keyedTable.key, UncountedFunctions.wrapEmitKeys(graph, emitKeys));
+                new PartitionedLookup<>(keyedTable.key, UncountedFunctions.wrapEmitKeys(emitKeys));
         return addBroadcast(
                         "flatMapWithLookup (declared keys)",
                         keyedTable,
@@ -255,7 +254,7 @@ final class GraphDataset<T> implements Dataset<T> {
                         KeyDefinition.defineKey(
                                 type,
                                 Graph.wrapType(keyType),
-                                UncountedFunctions.<T, K>wrapFunction(graph, getKey),
+                                UncountedFunctions.<T, K>wrapFunction(getKey),
                                 false))
                 .addFunctions(getKey);
     }
@@ -264,9 +263,7 @@ final class GraphDataset<T> implements Dataset<T> {
     public Dataset<T> sortByLong(ToLongFunction<? super T> getKey) {
         return addSort(
                         KeyDefinition.defineLongKey(
-                                type,
-                                UncountedFunctions.<T>wrapLongKeyFunction(graph, getKey),
-                                false))
+                                type, UncountedFunctions.<T>wrapLongKeyFunction(getKey), false))
                 .addFunctions(getKey);
     }
 

@@ -113,7 +113,7 @@ record GraphFileSink<S, T>(
         // Both the headers' step and the records' step call it for each item.
         Function<? super S, ? extends @Nullable String> findHeader =
                 UncountedFunctions.<S, @Nullable String>wrapFunction(
-                        dataset.graph, item -> applyAfterRecord(item, function));
+                        item -> applyAfterRecord(item, function));
         return new GraphFileSink<>(
                 dataset,
                 outputName,

@@ -163,7 +163,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                         "topByKey",
                         dataset.type,
                         Aggregation.defineTop(
-                                key, count, UncountedFunctions.<T>wrapComparator(graph, order)),
+                                key, count, UncountedFunctions.<T>wrapComparator(order)),
                         count)
                 .addFunctions(order);
     }

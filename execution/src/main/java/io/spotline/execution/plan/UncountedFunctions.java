@@ -15,22 +15,21 @@ final class UncountedFunctions {
     private UncountedFunctions() {}
 
     static <T, R extends @Nullable Object> Function<? super T, ? extends R> wrapFunction(
-            Graph graph, Function<? super T, ? extends R> function) {
+            Function<? super T, ? extends R> function) {
         return record -> SideOutputCollector.callWithCollector(null, () -> function.apply(record));
     }
 
-    static <T> ToLongFunction<? super T> wrapLongKeyFunction(
-            Graph graph, ToLongFunction<? super T> getKey) {
+    static <T> ToLongFunction<? super T> wrapLongKeyFunction(ToLongFunction<? super T> getKey) {
         return record ->
                 SideOutputCollector.callWithCollector(null, () -> getKey.applyAsLong(record));
     }
 
-    static <T, K> FlatMapFunction<T, K> wrapEmitKeys(Graph graph, FlatMapFunction<T, K> emitKeys) {
+    static <T, K> FlatMapFunction<T, K> wrapEmitKeys(FlatMapFunction<T, K> emitKeys) {
         return (record, keys) ->
                 SideOutputCollector.runWithCollector(null, () -> emitKeys.apply(record, keys));
     }
 
-    static <T> Comparator<? super T> wrapComparator(Graph graph, Comparator<? super T> order) {
+    static <T> Comparator<? super T> wrapComparator(Comparator<? super T> order) {
         return (left, right) ->
                 SideOutputCollector.callWithCollector(null, () -> order.compare(left, right));
     }
