@@ -50,11 +50,22 @@ final class CodeDigester {
         /** All members, because a library can find them by reflection. */
         TASK_WITH_LIBRARIES,
         /** As {@link #TASK}, without the functions of operators. */
-        DEFINITION
+        DEFINITION,
+        /** As {@link #TASK_WITH_LIBRARIES}, without the functions of operators. */
+        DEFINITION_WITH_LIBRARIES;
+
+        boolean isDefinition() {
+            return this == DEFINITION || this == DEFINITION_WITH_LIBRARIES;
+        }
+
+        boolean exposesAllMembers() {
+            return this == TASK_WITH_LIBRARIES || this == DEFINITION_WITH_LIBRARIES;
+        }
     }
 
-    /** {@code staticFields} are those that the code reads. */
-    record Code(long digest, Reach reach, Set<MemberName> staticFields) {}
+    /** {@code staticFields} are those that the code reads, or exposes to a library. */
+    record Code(
+            long digest, Reach reach, Set<MemberName> staticFields, Set<String> usedClassNames) {}
 
     /** The JDK's methods that select a class or a member at run time. */
     private static final Pattern REFLECTIVE_METHOD =
@@ -116,17 +127,20 @@ final class CodeDigester {
     }
 
     /** Covers what runs in each process before the first task. */
-    static Code digestDefinition(JobClasses classes) {
+    static Code digestDefinition(JobClasses classes, Scope scope) {
         String jobName = classes.getJobClass().getName();
-        CodeDigester digester = new CodeDigester(classes, Scope.DEFINITION);
-        if (classes.listHierarchy(jobName).size() > 1) {
+        MemberName constructor = new MemberName(jobName, "<init>", "()V");
+        MemberName define = new MemberName(jobName, "define", StaticFields.DEFINE_DESCRIPTOR);
+        CodeDigester digester = new CodeDigester(classes, scope);
+        // Any use of `this` besides the call of Object's constructor can pass it to other code.
+        if (classes.listHierarchy(jobName).size() > 1
+                || classes.getJobClass().getSuperclass() != Object.class
+                || classes.getBody(constructor).receiverUseCount > 1
+                || classes.getBody(define).receiverUseCount > 0) {
             digester.addInstances(jobName);
         }
         return digester.digestMethods(
-                List.of(
-                        StaticFields.getInitializer(jobName),
-                        new MemberName(jobName, "<init>", "()V"),
-                        new MemberName(jobName, "define", StaticFields.DEFINE_DESCRIPTOR)));
+                List.of(StaticFields.getInitializer(jobName), constructor, define));
     }
 
     private Code digestMethods(List<MemberName> roots) {
@@ -140,7 +154,7 @@ final class CodeDigester {
                 hash.putInt(index);
             }
         }
-        return new Code(hash.getAsLong(), reach, staticFields);
+        return new Code(hash.getAsLong(), reach, staticFields, usedClassNames);
     }
 
     private void addMethod(MemberName method) {
@@ -151,12 +165,14 @@ final class CodeDigester {
         reach = reach.includeReach(findReach(method.getQualifiedName()));
         addClass(method.className());
         if (method.name().equals("<init>")
-                && !(scope == Scope.DEFINITION && isJobClass(method.className()))) {
+                && !(scope.isDefinition() && isJobClass(method.className()))) {
             addInstances(method.className());
         }
         pendingMethods.addAll(body.calledMethods);
         pendingMethods.addAll(body.callbacks);
-        if (scope != Scope.DEFINITION) {
+        if (!scope.isDefinition()) {
+            pendingMethods.addAll(body.loggerLookups);
+            body.recordClassLiterals.forEach(this::addSignatureInstances);
             pendingMethods.addAll(body.operatorFunctions);
         }
         staticFields.addAll(body.readStaticFields);
@@ -225,9 +241,9 @@ final class CodeDigester {
         List<String> supertypeNames = JobClasses.listSupertypeNames(model);
         addAnnotations(model);
         boolean isRecord = supertypeNames.contains(Record.class.getName());
-        boolean exposesAllMembers = scope == Scope.TASK_WITH_LIBRARIES && !isJobClass(className);
+        boolean exposesAllMembers = scope.exposesAllMembers();
         if (isRecord || exposesAllMembers) {
-            model.fields().forEach(this::addField);
+            model.fields().forEach(field -> addField(className, field));
         }
         Set<String> callbackNames = new HashSet<>(CALLBACK_NAMES);
         if (isRecord) {
@@ -250,7 +266,7 @@ final class CodeDigester {
                 .filter(
                         method ->
                                 exposesAllMembers
-                                        ? !method.flags().has(AccessFlag.SYNTHETIC)
+                                        ? isExposed(className, method)
                                         : callbackNames.contains(method.methodName().stringValue())
                                                 || (canOverride && isVirtual(method)))
                 .sorted(Comparator.comparing(method -> getName(className, method).toString()))
@@ -261,7 +277,19 @@ final class CodeDigester {
                         });
     }
 
-    private void addField(FieldModel field) {
+    /**
+     * The job's initializer and {@code define} run before any task, and count as the definition.
+     */
+    private boolean isExposed(String className, MethodModel method) {
+        return !method.flags().has(AccessFlag.SYNTHETIC)
+                && !(isJobClass(className)
+                        && (method.methodName().equalsString("<clinit>")
+                                || (method.methodName().equalsString("define")
+                                        && method.methodType()
+                                                .equalsString(StaticFields.DEFINE_DESCRIPTOR))));
+    }
+
+    private void addField(String className, FieldModel field) {
         if (!field.flags().has(AccessFlag.STATIC)) {
             CharSequence signature =
                     field.findAttribute(Attributes.signature())
@@ -270,6 +298,19 @@ final class CodeDigester {
             hash.putString(field.fieldName() + " " + signature).putInt(field.flags().flagsMask());
             addAnnotations(field);
             addSignatureInstances(signature);
+        } else if (scope.exposesAllMembers() && !field.flags().has(AccessFlag.SYNTHETIC)) {
+            MemberName name =
+                    new MemberName(
+                            className,
+                            field.fieldName().stringValue(),
+                            field.fieldType().stringValue());
+            staticFields.add(name);
+            hash.putString(name.toString()).putInt(field.flags().flagsMask());
+            // No initializer assigns a compile-time constant.
+            field.findAttribute(Attributes.constantValue())
+                    .ifPresent(
+                            value -> hash.putString(value.constant().constantValue().toString()));
+            addAnnotations(field);
         }
     }
 

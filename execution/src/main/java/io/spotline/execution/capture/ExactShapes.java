@@ -7,6 +7,7 @@ import io.spotline.execution.capture.ValueShapes.Kind;
 import io.spotline.execution.capture.ValueShapes.Shape;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,6 +164,12 @@ final class ExactShapes implements ShapeReader {
         return new Shape(Kind.FIELDS, typeDigest, fields, jarTypes);
     }
 
+    /** The text of a {@link DateTimeFormatter} omits settings, so it is read by its fields. */
+    private static boolean isClosed(Class<?> type) {
+        return ValueShapes.isClosed(type)
+                && !type.getPackageName().equals(DateTimeFormatter.class.getPackageName());
+    }
+
     /** Returns null if reflection cannot read the whole state, or another jar has the code. */
     private @Nullable List<Field> listAllFields(Class<?> type) {
         if (JdkValues.hasCompleteComponents(type)
@@ -184,7 +191,7 @@ final class ExactShapes implements ShapeReader {
             }
             for (Field field : ValueShapes.listDeclaredFields(owner)) {
                 if (!Modifier.isStatic(field.getModifiers())) {
-                    if (ValueShapes.isClosed(owner) || !field.trySetAccessible()) {
+                    if (isClosed(owner) || !field.trySetAccessible()) {
                         return null;
                     }
                     fields.add(field);

@@ -7,14 +7,20 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +30,8 @@ import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * Digests the entries of a job's jar and of its manifest's {@code Class-Path}, without their order,
@@ -32,6 +40,10 @@ import java.util.jar.JarFile;
 final class JarContent {
     final SortedSet<String> ownClassNames = new TreeSet<>();
 
+    /** The own classes that the bytecode of a library names, directly or through one of them. */
+    final Set<String> linkedClassNames = new HashSet<>();
+
+    private final Map<String, Long> digestsByOwnClassName = new HashMap<>();
     private final JobClasses classes;
     private final Set<Path> visitedPaths = new HashSet<>();
     private final Map<Reach, HashStream64> hashesByReach = new EnumMap<>(Reach.class);
@@ -46,6 +58,18 @@ final class JarContent {
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+        Deque<String> pendingNames = new ArrayDeque<>(linkedClassNames);
+        for (String className; (className = pendingNames.poll()) != null; ) {
+            classes.findClass(className).stream()
+                    .flatMap(this::findOwnReferences)
+                    .filter(linkedClassNames::add)
+                    .forEach(pendingNames::add);
+        }
+        for (String className : ownClassNames) {
+            addDigest(
+                    linkedClassNames.contains(className) ? Reach.LIBRARIES : Reach.WHOLE_JAR,
+                    digestsByOwnClassName.getOrDefault(className, 0L));
         }
     }
 
@@ -108,23 +132,45 @@ final class JarContent {
     }
 
     private void addEntry(String name, InputStream content) throws IOException {
-        Reach reach = Reach.RESOURCES;
-        if (name.endsWith(".class")) {
-            String className = name.replaceFirst("\\.class$", "").replace('/', '.');
-            reach = Reach.LIBRARIES;
-            if (classes.hasOwnPackage(className)) {
-                reach = Reach.WHOLE_JAR;
-                ownClassNames.add(className);
-            }
-        }
         HashStream64 entryHash = Hashing.xxh3_64().hashStream().putString(name);
         try (content) {
+            if (name.endsWith(".class")) {
+                byte[] bytes = content.readAllBytes();
+                addClassFile(name, bytes, entryHash.putBytes(bytes).getAsLong());
+                return;
+            }
             for (int length; (length = content.read(buffer)) >= 0; ) {
                 entryHash.putBytes(buffer, 0, length);
             }
         }
-        hashesByReach
-                .computeIfAbsent(reach, _ -> Hashing.xxh3_64().hashStream())
-                .putLong(entryHash.getAsLong());
+        addDigest(Reach.RESOURCES, entryHash.getAsLong());
+    }
+
+    private void addClassFile(String entryName, byte[] bytes, long digest) {
+        String className = entryName.replaceFirst("\\.class$", "").replace('/', '.');
+        if (classes.hasOwnPackage(className)) {
+            ownClassNames.add(className);
+            // The class loader uses the first entry with a name.
+            digestsByOwnClassName.putIfAbsent(className, digest);
+            return;
+        }
+        addDigest(Reach.LIBRARIES, digest);
+        try {
+            findOwnReferences(ClassFile.of().parse(bytes)).forEach(linkedClassNames::add);
+        } catch (IllegalArgumentException _) {
+            // The JVM cannot load a malformed class file either, or one for a later Java release.
+        }
+    }
+
+    private Stream<String> findOwnReferences(ClassModel model) {
+        return StreamSupport.stream(model.constantPool().spliterator(), false)
+                .filter(ClassEntry.class::isInstance)
+                .map(entry -> JobClasses.getClassName((ClassEntry) entry))
+                .map(name -> name.startsWith("[") ? name.replaceAll("^\\[+L|;$", "") : name)
+                .filter(classes::hasOwnPackage);
+    }
+
+    private void addDigest(Reach reach, long digest) {
+        hashesByReach.computeIfAbsent(reach, _ -> Hashing.xxh3_64().hashStream()).putLong(digest);
     }
 }

@@ -105,7 +105,7 @@ final class JdkValues {
                     ByteOrder.class,
                     ByteBuffer.class,
                     DecimalFormat.class,
-                    DateTimeFormatter.class,
+                    TimeZone.class,
                     ReentrantLock.class,
                     VarHandle.class);
 
@@ -132,23 +132,10 @@ final class JdkValues {
                             buffer.position(),
                             buffer.limit(),
                             buffer.order());
-            case DecimalFormat _, Pattern _, ReentrantLock _ -> List.of(serializeValue(value));
+            case DecimalFormat _, Pattern _, ReentrantLock _, TimeZone _ ->
+                    List.of(serializeValue(value));
             case ByteOrder order -> List.of(order.toString());
             case VarHandle handle -> listArrayViewComponents(handle);
-            // The description of a text field omits the texts that a builder was given.
-            case DateTimeFormatter format
-                    when format.toString().contains("Text(")
-                            || IDENTITY_HASH_CODE.matcher(format.toString()).find() ->
-                    throw createUnreadableException(value);
-            case DateTimeFormatter format ->
-                    Arrays.asList(
-                            format.toString(),
-                            format.getZone(),
-                            format.getLocale(),
-                            format.getDecimalStyle().toString(),
-                            format.getResolverStyle(),
-                            String.valueOf(format.getResolverFields()),
-                            String.valueOf(format.getChronology()));
             default -> listComponents(value);
         };
     }

@@ -103,7 +103,7 @@ final class JobClasses {
     }
 
     /**
-     * Returns the own classes that a library may instantiate by name: those with a library's
+     * Returns the own classes that a library may use: those that it links, those with a library's
      * supertype, and those with instance methods that no own code instantiates.
      */
     List<String> listPluginClasses() {
@@ -122,7 +122,10 @@ final class JobClasses {
                                                 : Stream.empty())
                         .collect(Collectors.toSet());
         return getJarContent().ownClassNames.stream()
-                .filter(name -> isPluginClass(name, instantiatedNames))
+                .filter(
+                        name ->
+                                getJarContent().linkedClassNames.contains(name)
+                                        || isPluginClass(name, instantiatedNames))
                 .toList();
     }
 

@@ -36,6 +36,12 @@ final class MethodBody {
             Pattern.compile(
                     "io\\.spotline\\.api\\.((Dataset|KeyedDataset|FileSink)\\.|Pipeline\\.read)");
 
+    private static final MemberName GET_LOGGER =
+            new MemberName(
+                    "org.slf4j.LoggerFactory",
+                    "getLogger",
+                    "(Ljava/lang/Class;)Lorg/slf4j/Logger;");
+
     final List<MemberName> calledMethods = new ArrayList<>();
 
     /** The targets of lambdas and method references, except {@link #operatorFunctions}. */
@@ -50,6 +56,15 @@ final class MethodBody {
 
     /** The descriptors of class literals, and of the interfaces that lambdas implement. */
     final List<String> classLiterals = new ArrayList<>();
+
+    /** The class literals that are direct arguments of operators, which no library receives. */
+    final List<String> recordClassLiterals = new ArrayList<>();
+
+    /** The calls that get the logger of a class literal, of which they use only the name. */
+    final List<MemberName> loggerLookups = new ArrayList<>();
+
+    /** How often an instance method loads {@code this}, other than to read a field. */
+    int receiverUseCount;
 
     private final HashStream64 hash = Hashing.xxh3_64().hashStream();
     private final List<Instruction> instructions = new ArrayList<>();
@@ -86,8 +101,23 @@ final class MethodBody {
         if (!(instruction instanceof ConstantInstruction)) {
             hash.putInt(instruction.opcode().bytecode());
         }
+        if (instruction instanceof LoadInstruction load
+                && load.slot() == 0
+                && instructions.get(index + 1).opcode() != Opcode.GETFIELD) {
+            receiverUseCount++;
+        }
         switch (instruction) {
-            case ConstantInstruction constant -> addConstant(constant.constantValue());
+            case ConstantInstruction constant
+                    when isLoggerLookup(index + 1) || isAssertionLookup(index + 1) ->
+                    addConstant(constant.constantValue(), new ArrayList<>());
+            case ConstantInstruction constant ->
+                    addConstant(
+                            constant.constantValue(),
+                            constant.constantValue() instanceof ClassDesc
+                                            && isOperatorArgument(index)
+                                    ? recordClassLiterals
+                                    : classLiterals);
+            case InvokeInstruction _ when isLoggerLookup(index) -> loggerLookups.add(GET_LOGGER);
             case InvokeInstruction call -> calledMethods.add(getName(call.method()));
             case FieldInstruction access -> addFieldAccess(access);
             case InvokeDynamicInstruction call ->
@@ -125,6 +155,20 @@ final class MethodBody {
         return false;
     }
 
+    private boolean isLoggerLookup(int index) {
+        return instructions.get(index) instanceof InvokeInstruction call
+                && getName(call.method()).equals(GET_LOGGER)
+                && instructions.get(index - 1) instanceof ConstantInstruction;
+    }
+
+    /** A class with an {@code assert} statement makes this call on its outermost class. */
+    private boolean isAssertionLookup(int index) {
+        return instructions.get(index) instanceof InvokeInstruction call
+                && getName(call.method())
+                        .getQualifiedName()
+                        .equals("java.lang.Class.desiredAssertionStatus");
+    }
+
     private void addFieldAccess(FieldInstruction access) {
         MemberName field = getName(access.field());
         hash.putString(field.toString());
@@ -135,11 +179,11 @@ final class MethodBody {
         }
     }
 
-    private void addConstant(Object constant) {
+    private void addConstant(Object constant, List<String> literals) {
         hash.putString(constant.getClass().getName()).putString(constant.toString());
         if (constant instanceof ClassDesc type) {
             hash.putString(type.descriptorString());
-            classLiterals.add(type.descriptorString());
+            literals.add(type.descriptorString());
         }
     }
 
@@ -150,7 +194,7 @@ final class MethodBody {
             if (argument instanceof MethodHandleEntry handle) {
                 targets.add(getName(handle.reference()));
             } else {
-                addConstant(argument.constantValue());
+                addConstant(argument.constantValue(), classLiterals);
             }
         }
     }

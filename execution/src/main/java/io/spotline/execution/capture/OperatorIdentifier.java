@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ public final class OperatorIdentifier {
     private final ValueDigester digester;
     private final StaticFields staticFields;
     private final Code definition;
+    private final Code exposedDefinition;
+    private final TimeZone defaultZone = TimeZone.getDefault();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
     private @Nullable Code pluginCode;
@@ -39,7 +43,8 @@ public final class OperatorIdentifier {
         digester =
                 new ValueDigester(
                         new ExactShapes(classes, type -> getCode(Scope.TASK, type).digest()));
-        definition = CodeDigester.digestDefinition(classes);
+        definition = CodeDigester.digestDefinition(classes, Scope.DEFINITION);
+        exposedDefinition = CodeDigester.digestDefinition(classes, Scope.DEFINITION_WITH_LIBRARIES);
         Set<Class<?>> functionTypes = new HashSet<>();
         for (OperatorFunctions operator : operators) {
             functionTypes.addAll(CapturedValues.findOwnTypes(digester, operator));
@@ -48,17 +53,17 @@ public final class OperatorIdentifier {
     }
 
     public OperatorIdentity identifyOperator(OperatorFunctions operator) {
-        Closure closure = new Closure(Scope.TASK, operator);
+        Closure closure = new Closure(Scope.TASK, operator, _ -> true);
         long jarDigest = 0;
         boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {
-            closure = new Closure(Scope.TASK_WITH_LIBRARIES, operator);
+            closure = new Closure(Scope.TASK_WITH_LIBRARIES, operator, selectUsedFields(closure));
             closure.addCode(getPluginCode());
             if (definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
                 // The definition can have left any state in a library's static fields.
                 jarDigest =
-                        definition.digest()
-                                + classes.getJarContent().digestEntries(definition.reach());
+                        exposedDefinition.digest()
+                                + classes.getJarContent().digestEntries(exposedDefinition.reach());
             }
         }
         if (closure.reach != Reach.OWN_CODE) {
@@ -71,6 +76,23 @@ public final class OperatorIdentifier {
                 jarDigest,
                 closure.isUnknown,
                 usesLibrary || closure.types.contains(Pipeline.class));
+    }
+
+    /**
+     * Selects the static fields of the classes that the definition or the operator uses. Reading
+     * any other would run an initializer that the job may never run. The definition has not changed
+     * such a field, so the initializer's code, and the fields that it reads, stand for its value.
+     */
+    private Predicate<Field> selectUsedFields(Closure taskClosure) {
+        Set<String> classNames = new HashSet<>(definition.usedClassNames());
+        classNames.addAll(taskClosure.usedClassNames);
+        taskClosure.types.stream()
+                .filter(classes::isOwnClass)
+                .flatMap(type -> staticFields.findFields(type).stream())
+                .forEach(field -> classNames.add(field.className()));
+        return field ->
+                taskClosure.fields.contains(field)
+                        || classNames.contains(field.getDeclaringClass().getName());
     }
 
     private Code getCode(Scope scope, Class<?> type) {
@@ -102,15 +124,19 @@ public final class OperatorIdentifier {
     private final class Closure {
         final Set<Class<?>> types = new HashSet<>();
         final Set<Field> fields = new HashSet<>();
+        final Set<String> usedClassNames = new HashSet<>();
         final Scope scope;
+        final Predicate<Field> isUsed;
         Reach reach = Reach.OWN_CODE;
         long codeDigest;
         long valueDigest;
         boolean isUnknown;
 
-        Closure(Scope scope, OperatorFunctions operator) {
+        Closure(Scope scope, OperatorFunctions operator, Predicate<Field> isUsed) {
             this.scope = scope;
+            this.isUsed = isUsed;
             HashStream64 hash = Hashing.xxh3_64().hashStream();
+            addValue(digester.digestValue(defaultZone), hash);
             addValue(digester.digestValue(operator.recordType()), hash);
             operator.functions()
                     .forEach(function -> addValue(digester.digestValue(function), hash));
@@ -130,8 +156,13 @@ public final class OperatorIdentifier {
         void addCode(Code code) {
             codeDigest += code.digest();
             reach = reach.includeReach(code.reach());
+            usedClassNames.addAll(code.usedClassNames());
             for (MemberName name : code.staticFields()) {
-                staticFields.resolveField(name).filter(fields::add).ifPresent(this::addField);
+                staticFields
+                        .resolveField(name)
+                        .filter(isUsed)
+                        .filter(fields::add)
+                        .ifPresent(this::addField);
             }
         }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TimeZone;
 import java.util.TreeMap;
 
 /** Computes the identities by which a resumed job finds its unchanged stages. */
@@ -76,7 +75,6 @@ final class StageIdentifier {
                         Locale.getDefault(),
                         Locale.getDefault(Locale.Category.FORMAT),
                         Locale.getDefault(Locale.Category.DISPLAY),
-                        TimeZone.getDefault().getID(),
                         changedProperties)
                 .toString();
     }

@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the stage identities of two jars that differ in the text that replaces EDIT. */
 class StageEditTest {
@@ -27,6 +29,8 @@ class StageEditTest {
             import io.spotline.api.*;
             import java.nio.ByteBuffer;
             import java.text.*;
+            import java.time.*;
+            import java.time.format.*;
             import java.util.*;
             import java.util.concurrent.*;
             import java.util.function.*;
@@ -48,13 +52,37 @@ class StageEditTest {
             public class Library {
                 public static long setting;
                 public static long getValue() { return setting + EDIT; }
+                public static Object callback;
+                public static String describeObject(Object value) { return "" + value; }
+                public static long getLinkedValue() { return Jama.Maths.getValue(); }
             }
             """;
+
+    /** A dependency of the library, whose package counts as the job's own. */
+    private static final String DEPENDENCY_SOURCE =
+            """
+            package Jama;
+
+            public class Maths { public static long getValue() { return Constants.getValue(); } }
+            class Constants { static long getValue() { return EDIT; } }
+            """;
+
+    private static final String LOGGER_SOURCE =
+            "package org.slf4j; public class Logger { public void info(String message) {} }";
+    private static final String LOGGER_FACTORY_SOURCE =
+            """
+            package org.slf4j;
+
+            public class LoggerFactory { public static Logger getLogger(Class<?> type) { return new Logger(); } }
+            """;
+
+    private final TimeZone defaultZone = TimeZone.getDefault();
 
     @TempDir Path directory;
 
     @AfterEach
-    void clearProperty() {
+    void restoreJvmSettings() {
+        TimeZone.setDefault(defaultZone);
         System.clearProperty("edited.value");
     }
 
@@ -63,7 +91,8 @@ class StageEditTest {
         Path root = Files.createTempDirectory(directory, "build");
         Path classes = Files.createDirectory(root.resolve("classes"));
         String source = SOURCE.replace("MEMBERS", members).replace("DEFINITION", definition);
-        String entryValue = source.contains("EDIT") ? "0" : edit;
+        boolean editsDependency = source.contains("getLinkedValue");
+        String entryValue = source.contains("EDIT") || editsDependency ? "0" : edit;
         Files.writeString(classes.resolve("value.txt"), entryValue);
         runTool(
                 "javac",
@@ -73,6 +102,11 @@ class StageEditTest {
                 "-d",
                 classes,
                 Files.writeString(root.resolve("Edited.java"), source.replace("EDIT", edit)),
+                Files.writeString(
+                        root.resolve("Maths.java"),
+                        DEPENDENCY_SOURCE.replace("EDIT", editsDependency ? edit : "0")),
+                Files.writeString(root.resolve("Logger.java"), LOGGER_SOURCE),
+                Files.writeString(root.resolve("LoggerFactory.java"), LOGGER_FACTORY_SOURCE),
                 Files.writeString(
                         root.resolve("Library.java"), LIBRARY_SOURCE.replace("EDIT", entryValue)));
         Path jar = root.resolve("job.jar");
@@ -121,6 +155,81 @@ class StageEditTest {
         checkEditPreventsReuse(
                 members,
                 setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + " + expression + ");");
+    }
+
+    /** Without EDIT in a row, the library's dependency differs. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    static final DateTimeFormatter FORMAT = new DateTimeFormatterBuilder().appendInstant(EDIT).toFormatter(); | '' | FORMAT.format(Instant.EPOCH)
+                    '' | var format = new DateTimeFormatterBuilder().appendText(java.time.temporal.ChronoField.YEAR, Map.of(1970L, "EDIT")).toFormatter(); | format.format(LocalDate.EPOCH)
+                    '' | TimeZone.setDefault(new SimpleTimeZone(EDIT, "Lab")); | new Date(0)
+                    '' | var zone = TimeZone.getTimeZone("Asia/Tokyo"); zone.setRawOffset(EDIT); TimeZone.setDefault(zone); | new Date(0)
+                    public static long getScore() { return EDIT; } | '' | com.vendor.library.Library.describeObject(Edited.class)
+                    public static String label = "EDIT"; | '' | com.vendor.library.Library.describeObject(Edited.class)
+                    @Deprecated(since = "EDIT") int minimum; | '' | com.vendor.library.Library.describeObject(this)
+                    static class Rule { static final int LIMIT = EDIT; } | '' | com.vendor.library.Library.describeObject(Rule.class)
+                    static class Rule { static int limit; } | Rule.limit = EDIT; | com.vendor.library.Library.describeObject(Rule.class)
+                    public long getScore() { return EDIT; } | com.vendor.library.Library.callback = this; | com.vendor.library.Library.getValue()
+                    static class Rule { static long getScore() { return EDIT; } } | com.vendor.library.Library.callback = Rule.class; | com.vendor.library.Library.getValue()
+                    static class Plugin { long getScore() { return limit; } } static long limit; | limit = EDIT; | com.vendor.library.Library.getValue()
+                    static class Plugin { static long limit = EDIT; long getScore() { return limit; } } | '' | com.vendor.library.Library.getValue()
+                    '' | '' | com.vendor.library.Library.getLinkedValue()
+                    """)
+    void editChangesTheIdentityOfAComparableStage(String members, String setup, String expression)
+            throws Exception {
+        String definition =
+                setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + " + expression + ");";
+        StageIdentity original = identifyStages(members, definition, "1").getFirst();
+
+        assertThat(original.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages(members, definition, "1")).containsExactly(original);
+        assertThat(identifyStages(members, definition, "2")).doesNotContain(original);
+    }
+
+    @Test
+    void initializerOfAnUnusedClassDoesNotRun() throws Exception {
+        String members =
+                """
+                static class Uploader {
+                    static final String TOKEN = System.setProperty("edited.value", "initialized");
+                    String getToken() { return TOKEN; }
+                }
+                """;
+        String definition =
+                "pipeline.range(1).writeText(\"out\", _ -> \"\" + com.vendor.library.Library.getValue());";
+
+        assertThat(identifyStages(members, definition, "1").getFirst().getUnknownOperatorName())
+                .isEmpty();
+        assertThat(System.getProperty("edited.value")).isNull();
+    }
+
+    @Test
+    void addedFilterKeepsTheIdentityOfAStageThatLogs() throws Exception {
+        String members =
+                "static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Edited.class);";
+        String definition =
+                """
+                pipeline.range(1).map(Long.class, value -> { LOG.info("row"); return value; })
+                        .keyByLong(value -> value).getValues() EDIT
+                        .writeText("out", value -> "" + value);
+                """;
+        StageIdentity original = identifyStages(members, definition, "").getFirst();
+
+        assertThat(original.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages(members, definition, ".filter(value -> value > 0)"))
+                .startsWith(original);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Random", "SplittableRandom"})
+    void editOfASeedPreventsReuse(String generatorName) throws Exception {
+        checkEditPreventsReuse(
+                "",
+                "var random = new %s(EDIT); pipeline.range(1).writeText(\"out\", _ -> \"\" + random.nextLong());"
+                        .formatted(generatorName));
     }
 
     @Test

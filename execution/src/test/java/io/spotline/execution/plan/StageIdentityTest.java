@@ -168,16 +168,19 @@ class StageIdentityTest {
                                 .orElse(-1))
                 .isEqualTo(expectedIndex);
         assertThat(varied).allMatch(identity -> identity.getOpaqueOperatorName().isEmpty());
+        assertThat(varied).allMatch(identity -> identity.getUnknownOperatorName().isEmpty());
     }
 
     @Test
-    void valuesWithoutADigestMakeAStageOpaque() throws Exception {
-        assertThat(identifyStages(OpaqueJob.class, ""))
-                .extracting(
-                        identity ->
-                                identity.getOpaqueOperatorName().isEmpty()
-                                        && identity.getUnknownOperatorName().isEmpty())
-                .containsExactly(true, false, false);
+    void pipelineMakesAStageOpaqueAndAnUnreadableValueMakesItUnknown() throws Exception {
+        List<StageIdentity> identities = identifyStages(OpaqueJob.class, "");
+
+        assertThat(identities)
+                .extracting(identity -> !identity.getOpaqueOperatorName().isEmpty())
+                .containsExactly(false, true, false);
+        assertThat(identities)
+                .extracting(identity -> !identity.getUnknownOperatorName().isEmpty())
+                .containsExactly(false, false, true);
     }
 
     @ParameterizedTest
