@@ -252,16 +252,28 @@ class ResumeIT {
                 resumeChangedJob(previous, jar, Map.of("prefix", "group ")),
                 "hash",
                 "through a library");
-        assertThat(
-                        findStage(
-                                        resumeChangedJob(
-                                                previous,
-                                                jar,
-                                                Map.of("prefix", "group "),
-                                                "format"),
-                                        "hash")
-                                .getReused())
-                .isFalse();
+        checkRerun(
+                resumeChangedJob(previous, jar, Map.of("prefix", "group "), "format"),
+                "hash",
+                "through a library");
+    }
+
+    @Test
+    void stageWithAnUnreadableValueRunsAgainWithoutAnyChange() throws Exception {
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "static long hash(",
+                        "static final java.text.Collator ORDER = java.text.Collator.getInstance(); static long hash(",
+                        "31 * number",
+                        "31 * number + ORDER.compare(line, line)");
+        JobReport previous = completeRetainedJob(jar);
+
+        checkRerun(
+                fixture.completeJob(jar, createResumeOptions(previous), Map.of()),
+                "hash",
+                "holds a value that cannot be compared");
     }
 
     @Test
