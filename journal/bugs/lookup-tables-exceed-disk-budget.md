@@ -6,4 +6,4 @@
   garbage collection.
 - Fix: The table reserves its bytes in the budget. It is unmapped, and the bytes are released, when the cache and its last task release it.
 - Cost: A job whose tables exceed every worker's budget now fails, and the error names `--disk-budget`.
-- Test: `MappedTableTest.countsInTheDiskBudgetUntilTheCacheAndItsTasksReleaseIt`
+- Test: `ResourceLimitsIT.countsLookupTablesInTheDiskBudget`, `MappedTableTest.countsInTheDiskBudgetUntilTheCacheAndItsTasksReleaseIt`

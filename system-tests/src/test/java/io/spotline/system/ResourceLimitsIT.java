@@ -10,6 +10,7 @@ import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.system.jobs.GrowingOutputJob;
+import io.spotline.system.jobs.ManyLookupsJob;
 import io.spotline.system.jobs.ResourceBoundJob;
 import io.spotline.system.jobs.SleepingJob;
 import java.nio.file.Path;
@@ -65,6 +66,32 @@ class ResourceLimitsIT {
             assertThat(cluster.client.getJobLog(jobId).getEntriesList())
                     .anyMatch(entry -> entry.getMessage().startsWith("evicting copies"))
                     .noneMatch(entry -> entry.getMessage().contains("quarantine"));
+        }
+    }
+
+    @Test
+    void countsLookupTablesInTheDiskBudget() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(
+                        directory,
+                        "resourceLimits-lookups",
+                        1,
+                        1,
+                        "--disk-budget=60m",
+                        "--memory-budget=32m",
+                        "--compression=zstd")) {
+            String jobId =
+                    cluster.submitJob(ManyLookupsJob.class, Map.of(), TestCluster.OUTPUT_URI);
+
+            cluster.awaitReport(
+                    jobId,
+                    "the job has ended or stalled",
+                    report ->
+                            JobStates.isTerminal(report.getState())
+                                    || report.getStallReason().contains("diskBudgetBytes"));
+
+            assertThat(cluster.client.getJobLog(jobId).getEntriesList())
+                    .anyMatch(entry -> entry.getMessage().contains("diskBudgetBytes"));
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -102,6 +103,16 @@ class PieceCodecTest {
                         _ -> new Tags(new CopyOnWriteArrayList<>(List.of("a"))),
                         row -> "" + ((CopyOnWriteArrayList<String>) row.names).addIfAbsent("a")),
                 "can be cast");
+    }
+
+    @Test
+    @ExpectedToFail("Decoding creates new objects; see journal/bugs/list-class-behind-cut.md")
+    @SuppressWarnings("ReferenceEquality")
+    void keepsTheIdentityOfARecord() throws Exception {
+        Tags sentinel = new Tags(List.of("a"));
+        Job job = createJob(Tags.class, _ -> sentinel, row -> String.valueOf(row == sentinel));
+
+        assertThat(runDivided(job)).containsOnly("true");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.StorageException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.log.AttemptLog;
 import io.spotline.worker.process.JobActivity;
 import io.spotline.worker.shuffle.InputFetch;
@@ -142,6 +143,13 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public Path getOutputFile() {
         return outputFile;
+    }
+
+    @Override
+    public Runnable reserveDiskBytes(long byteCount) throws IOException {
+        PartitionStore partitions = services.fetchContext().partitions();
+        partitions.reserveBytes(byteCount, 1);
+        return () -> partitions.releaseBytes(byteCount);
     }
 
     @Override
