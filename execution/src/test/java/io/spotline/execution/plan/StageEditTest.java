@@ -191,19 +191,23 @@ class StageEditTest {
 
     @Test
     void initializerOfAnUnusedClassDoesNotRun() throws Exception {
+        Path marker = directory.resolve("initialized");
         String members =
                 """
                 static class Uploader {
-                    static final String TOKEN = System.setProperty("edited.value", "initialized");
+                    static final String TOKEN = "" + new java.io.File("EDIT").mkdir();
                     String getToken() { return TOKEN; }
                 }
                 """;
         String definition =
                 "pipeline.range(1).writeText(\"out\", _ -> \"\" + com.vendor.library.Library.getValue());";
 
-        assertThat(identifyStages(members, definition, "1").getFirst().getUnknownOperatorName())
+        assertThat(
+                        identifyStages(members, definition, marker.toString())
+                                .getFirst()
+                                .getUnknownOperatorName())
                 .isEmpty();
-        assertThat(System.getProperty("edited.value")).isNull();
+        assertThat(marker).doesNotExist();
     }
 
     @Test
