@@ -5,16 +5,19 @@ import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
-import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Deletes what a cluster has stored. All of its coordinators and workers must have exited. */
 public final class StoreEraser {
@@ -26,29 +29,36 @@ public final class StoreEraser {
         layout = new StoreLayout(storeUri);
     }
 
-    /** Returns whether the store's current group consists of {@code addresses}. */
-    public boolean isOwnedBy(List<CoordinatorAddress> addresses) throws IOException {
-        return new GroupRegistry(new ClusterStore(store, layout), layout)
-                .findCurrentGroup()
-                .filter(
-                        group ->
-                                group.getAddressesList()
-                                        .equals(
-                                                addresses.stream()
-                                                        .map(Object::toString)
-                                                        .sorted()
-                                                        .toList()))
-                .isPresent();
+    /** Returns whether a member of the store's current group has one of {@code dataDirectories}. */
+    public boolean isOwnedBy(List<Path> dataDirectories) throws IOException {
+        Optional<GroupDescriptor> group =
+                new GroupRegistry(new ClusterStore(store, layout), layout).findCurrentGroup();
+        for (Path path : dataDirectories) {
+            try (DataDirectory directory = new DataDirectory(path)) {
+                if (group.isPresent() && directory.findGroup().equals(group)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
-    /** Deletes the parts that are staged beside or inside outputs. Committed outputs stay. */
-    public void deleteUnpublishedParts(boolean includesS3Outputs) throws IOException {
+    /**
+     * Deletes the parts that are staged beside or inside outputs. Committed outputs stay.
+     *
+     * @param clusterStoreUri the URI under which the running cluster reached this store
+     */
+    public void deleteUnpublishedParts(String clusterStoreUri, boolean includesS3Outputs)
+            throws IOException {
         DecisionLog log = new DecisionLog(store, layout);
         MetadataState state = new MetadataState();
         state.applyImage(log.replayEntries(log.readLastEntry(0)));
         OutputPublisher publisher = new OutputPublisher(store);
         for (JobMetadata job : state.getJobs()) {
             JobDefinition definition = job.getDefinition();
+            if (!new StoreLayout(clusterStoreUri).isStoreOf(definition)) {
+                continue;
+            }
             // The parts of a commit on S3 are the output, whatever has happened to its manifest.
             if (!StorageUris.isS3Uri(definition.getOutputUri())
                     || (includesS3Outputs && hasNoCommit(state, job))) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.coordinator.Coordinator;
 import io.spotline.examples.WordCount;
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.LocalFiles;
@@ -139,6 +140,46 @@ class ClusterDirectoryIT {
         try (Stream<Path> paths = Files.walk(store)) {
             assertThat(paths.filter(Files::isRegularFile)).containsExactly(foreignFile);
         }
+    }
+
+    @Test
+    void deletesNothingOfASuccessorOnTheSamePort() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        startCluster("--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        Coordinator.recoverGroup(StorageUris.formatFileUri(store));
+        startCluster("--cluster=copy", "--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down", "--cluster=copy");
+
+        launcher.checkCommand("cluster", "down", "--delete");
+
+        assertThat(store.resolve("groups/1/descriptor")).exists();
+    }
+
+    @Test
+    void deletesNoPartsThroughACopyOfTheStore() throws Exception {
+        Files.createDirectory(directory.resolve("store"));
+        startCluster("--store=store").expectExitCode(0);
+        Path results = Files.createDirectory(directory.resolve("results"));
+        launcher.checkCommand(
+                "submit",
+                TestFiles.createJobsJar(directory),
+                GatedJob.class.getName(),
+                "--arg=control=" + directory,
+                "--output=" + results.resolve("totals"));
+        launcher.checkCommand("cluster", "down");
+        assertThat(
+                        new ProcessBuilder("cp", "-a", "store", "backup")
+                                .directory(directory.toFile())
+                                .start()
+                                .waitFor())
+                .isZero();
+        Coordinator.recoverGroup(StorageUris.formatFileUri(directory.resolve("backup")));
+        startCluster("--cluster=copy", "--store=backup").expectExitCode(0);
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+
+        assertThat(results).isNotEmptyDirectory();
     }
 
     @Test

@@ -59,8 +59,9 @@ class MinioIT {
             assertThat(NightlyDigests.computeDigests(directory.resolve("output")))
                     .isEqualTo(NightlyDigests.getExpectedDigests(new InputId(Scale.TINY, 1)));
         } finally {
-            minio.close();
-            launcher.checkCommand("cluster", "down", "--delete");
+            try (minio) {
+                launcher.checkCommand("cluster", "down", "--delete");
+            }
         }
     }
 }

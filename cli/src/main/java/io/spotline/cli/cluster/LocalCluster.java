@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,8 +298,12 @@ public final class LocalCluster implements AutoCloseable {
                         : descriptor.storeUri();
         try (ObjectStore store = ObjectStores.createDefault()) {
             StoreEraser eraser = new StoreEraser(store, storeUri);
-            if (eraser.isOwnedBy(getCoordinatorAddresses())) {
-                eraser.deleteUnpublishedParts(/* includesS3Outputs= */ !hasOwnStore);
+            if (eraser.isOwnedBy(
+                    IntStream.range(0, getCoordinatorAddresses().size())
+                            .mapToObj(index -> getDiskDirectory(getCoordinatorName(index)))
+                            .toList())) {
+                eraser.deleteUnpublishedParts(
+                        descriptor.storeUri(), /* includesS3Outputs= */ !hasOwnStore);
                 eraser.deleteDirectories();
             }
         } catch (IOException e) {

@@ -164,8 +164,7 @@ final class JobFinisher {
     }
 
     private void deleteAttempts(JobDefinition job, MetadataRecord end) throws IOException {
-        // This store may be a copy, whose original's cluster still uses the attempts.
-        if (!job.getCheckpointUri().equals(context.layout().getCheckpointUri(job.getJobId()))) {
+        if (!context.layout().isStoreOf(job)) {
             return;
         }
         Optional<MetadataRecord> decision =

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.StorageUris;
 import java.util.List;
 import java.util.Locale;
@@ -68,5 +69,12 @@ public record StoreLayout(String storeUri) {
 
     private String getUri(String relativePath) {
         return StorageUris.joinUri(storeUri, relativePath);
+    }
+
+    /**
+     * Returns false in a copy of the store, whose original's cluster still uses the job's attempts.
+     */
+    public boolean isStoreOf(JobDefinition job) {
+        return job.getCheckpointUri().equals(getCheckpointUri(job.getJobId()));
     }
 }

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.replication;
 
 import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -89,6 +90,10 @@ public final class DataDirectory implements AutoCloseable {
         return Files.exists(getLogDirectory(identity).resolve("raft-meta"))
                 ? Optional.of(identity)
                 : Optional.empty();
+    }
+
+    public Optional<GroupDescriptor> findGroup() throws IOException {
+        return readIdentity().map(MemberIdentity::getGroup);
     }
 
     void writeIdentity(MemberIdentity identity) throws IOException {

@@ -75,7 +75,7 @@ public final class FailureHandler {
         workerFailures.lastMessage = failure.getMessage();
         workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
         if (result.getExceedsDiskBudget()) {
-            job.fullDiskMicros = Math.min(job.fullDiskMicros, outbox.getNowMicros());
+            job.setFullDiskTime(Math.min(job.fullDiskMicros, outbox.getNowMicros()));
         }
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);
@@ -200,7 +200,7 @@ public final class FailureHandler {
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
         job.lastResultMicros = outbox.getNowMicros();
-        job.fullDiskMicros = Long.MAX_VALUE;
+        job.setFullDiskTime(Long.MAX_VALUE);
         job.progressClock.recordProgress(job.lastResultMicros);
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =

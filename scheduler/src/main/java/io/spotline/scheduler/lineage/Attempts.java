@@ -125,7 +125,7 @@ public final class Attempts {
         attempt.progressMicros -= report.getSlotMicros();
         attempt.startMicros = attempt.progressMicros;
         if (report.getIsPublishing() || report.getSlotMicros() == 0) {
-            attempt.slotEndMicros = outbox.getNowMicros();
+            attempt.setSlotEnd(outbox.getNowMicros());
         }
         ledger.updatePhase(attempt);
         if (report.getAwaitsPieces()) {
@@ -167,7 +167,7 @@ public final class Attempts {
     public void markStarted(Attempt attempt) {
         markFetched(attempt);
         attempt.hasStarted = true;
-        attempt.slotEndMicros = Long.MAX_VALUE;
+        attempt.setSlotEnd(Long.MAX_VALUE);
         attempt.startMicros = outbox.getNowMicros();
         ledger.updatePhase(attempt);
         attempt.progressMicros = outbox.getNowMicros();

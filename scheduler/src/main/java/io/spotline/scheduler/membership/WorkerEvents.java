@@ -188,7 +188,7 @@ public final class WorkerEvents {
     public void applyPublication(WorkerState worker, long attemptId) {
         Attempt attempt = worker.attemptsById.get(attemptId);
         if (attempt != null) {
-            attempt.slotEndMicros = Math.min(attempt.slotEndMicros, outbox.getNowMicros());
+            attempt.setSlotEnd(Math.min(attempt.slotEndMicros, outbox.getNowMicros()));
         }
     }
 

@@ -65,7 +65,7 @@ public final class DiskArbiter {
                         .sorted(Comparator.comparingInt(JobRun::getPriority).reversed())
                         .toList();
         if (blockedJobs.size() > 1 && !expectedWorkers.isMissingWorkerSince(nowMicros)) {
-            blockedJobs.forEach(job -> job.fullDiskMicros = Long.MAX_VALUE);
+            blockedJobs.forEach(job -> job.setFullDiskTime(Long.MAX_VALUE));
             suspendJob(blockedJobs.getLast(), blockedJobs.getFirst());
         }
     }

@@ -93,7 +93,7 @@ public final class JobProgress {
                 && job.stallReason.isEmpty()
                 && !job.reuse.isUnchecked
                 && job.completionMicros.size() == job.usedStageCount) {
-            job.isEnding = true;
+            job.setEnding(true);
             outbox.proposeRecord(
                     job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
         }
@@ -134,7 +134,7 @@ public final class JobProgress {
      */
     public void failJob(JobRun job, Failure failure) {
         if (!job.isEnding) {
-            job.isEnding = true;
+            job.setEnding(true);
             unproposedFailuresByJob.put(job, failure);
         }
     }
@@ -232,13 +232,13 @@ public final class JobProgress {
     }
 
     public void applyCommit(JobRun job) {
-        job.isEnding = true;
+        job.setEnding(true);
         job.isCommitDecided = true;
     }
 
     public void applyEnd(JobRun job) {
         unproposedFailuresByJob.remove(job);
-        job.isEnding = true;
+        job.setEnding(true);
     }
 
     static PartitionInfo describeResult(StageCompleted record, Partition partition) {

@@ -19,7 +19,7 @@ public final class PartRebuilder {
     }
 
     public void rebuildParts(JobRun job, Map<String, List<Integer>> partitionIndexesByOutputName) {
-        job.isEnding = false;
+        job.setEnding(false);
         for (StageRun stage : job.stages) {
             List<Integer> indexes = partitionIndexesByOutputName.get(stage.plan.getOutputName());
             if (!stage.isSink() || indexes == null) {

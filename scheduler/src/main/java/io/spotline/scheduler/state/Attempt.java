@@ -139,4 +139,8 @@ public final class Attempt {
                         ? Math.max(0, Math.min(nowMicros, slotEndMicros) - progressMicros)
                         : 0);
     }
+
+    public void setSlotEnd(long micros) {
+        slotEndMicros = micros;
+    }
 }

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** The workers that may still register: the replacements of lost ones, and requested ones. */
 public final class ExpectedWorkers {
@@ -26,7 +25,7 @@ public final class ExpectedWorkers {
     private long requestMicros = Long.MIN_VALUE;
 
     public ExpectedWorkers(Duration workerStartupTime, Outbox outbox) {
-        startupMicros = TimeUnit.MICROSECONDS.convert(workerStartupTime);
+        startupMicros = workerStartupTime.dividedBy(Duration.ofNanos(1000));
         arrivalTimeoutMicros = ARRIVAL_TIMEOUT_FACTOR * startupMicros;
         this.outbox = outbox;
     }

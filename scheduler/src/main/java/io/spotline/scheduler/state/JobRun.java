@@ -351,4 +351,12 @@ public final class JobRun {
         WorkerState holder = findJarHolder();
         return holder == null ? jobStart : jobStart.toBuilder().addJarHolders(holder.peer).build();
     }
+
+    public void setEnding(boolean isEnding) {
+        this.isEnding = isEnding;
+    }
+
+    public void setFullDiskTime(long micros) {
+        fullDiskMicros = micros;
+    }
 }
