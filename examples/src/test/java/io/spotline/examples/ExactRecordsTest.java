@@ -278,6 +278,12 @@ class ExactRecordsTest {
         assertThat(writeAndReadCells("", ".")).containsExactly("", ".");
     }
 
+    @Test
+    @ExpectedToFail("The reader takes the character for a byte order mark")
+    void readsALeadingByteOrderMarkOfOwnTsv() throws Exception {
+        assertThat(writeAndReadCells("\uFEFFa")).containsExactly("\uFEFFa");
+    }
+
     private List<String> writeAndReadCells(String... values) throws Exception {
         Path output =
                 runJob(

@@ -17,11 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state directory of a local cluster: saved options, copies, locking and deletion. */
 class ClusterDirectoryIT {
@@ -207,6 +209,20 @@ class ClusterDirectoryIT {
 
     @Test
     void deletesPartialDownloadAfterSigterm() throws Exception {
+        assertThat(interruptDownload(Process::destroy)).isDirectoryNotContaining("glob:**/.*");
+    }
+
+    @Test
+    @ExpectedToFail("No later command deletes the staging directory")
+    void deletesPartialDownloadAfterSigkill() throws Exception {
+        Path downloads = interruptDownload(Process::destroyForcibly);
+        launcher.checkCommand("get", "s3://spotline/counts", downloads.resolve("again"));
+
+        assertThat(downloads).isDirectoryNotContaining("glob:**/.*");
+    }
+
+    /** Returns the directory that holds the download's destination. */
+    private Path interruptDownload(Consumer<Process> sendSignal) throws Exception {
         launcher.checkCommand(
                 "cluster",
                 "up",
@@ -228,9 +244,8 @@ class ClusterDirectoryIT {
         RunningCommand download =
                 launcher.startCommand("get", "s3://spotline/counts", downloads.resolve("counts"));
         waitUntil("the download begins", () -> !LocalFiles.isAbsentOrEmpty(downloads));
-        download.process().destroy();
+        sendSignal.accept(download.process());
         download.awaitResult();
-
-        assertThat(downloads).isDirectoryNotContaining("glob:**/.*");
+        return downloads;
     }
 }
