@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
@@ -52,6 +53,39 @@ class CommitVerificationTest extends SingleMemberFixture {
             assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
         }
         assertThat(volume.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void recoveredJobCompletesAlthoughACleanupHasDeletedItsMarker() throws Exception {
+        String jobId = group.submitJob("output");
+        // The reply to a later submission follows the logging of the first job's marker.
+        group.submitJob("other");
+        group.wipeMember(0);
+        LocalFiles.deleteTree(getAttemptsDirectory("output", jobId));
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil(
+                    "the marker exists",
+                    () -> Files.exists(getAttemptsDirectory("output", jobId).resolve(".marker")));
+            worker.completeTasks(4);
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+    }
+
+    @Test
+    void sendsTheStoreIdentityToWorkers() throws Exception {
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("the leader replies", () -> !worker.messages.isEmpty());
+            StoreIdentity identity = worker.messages.getFirst().getStoreIdentity();
+
+            assertThat(identity.getUri()).startsWith(group.getStoreUri());
+            assertThat(identity.getContent().toByteArray())
+                    .isNotEmpty()
+                    .isEqualTo(Files.readAllBytes(StorageUris.getPath(identity.getUri())));
+        }
     }
 
     @Test

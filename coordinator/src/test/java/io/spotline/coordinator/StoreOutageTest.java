@@ -54,6 +54,24 @@ class StoreOutageTest extends SingleMemberFixture {
         assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
     }
 
+    @Test
+    void publishesAfterOutageThatBeginsAsTheLastTasksFinish() throws Exception {
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
+            group.store.isDown = true;
+            worker.completeTasks(2);
+            waitUntil("the job stalls", () -> !group.getJob(jobId).getStallReason().isEmpty());
+            assertThat(directory.resolve("output")).doesNotExist();
+
+            group.store.isDown = false;
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
     private static Scheduler observeCommit(Scheduler scheduler, AtomicBoolean isCommitDecided) {
         return (Scheduler)
                 Proxy.newProxyInstance(

@@ -25,8 +25,8 @@ public final class OutputMarker {
                 outputUri,
                 outputDirectory -> {
                     if (!Files.isDirectory(attemptsDirectory)) {
-                        LocalFiles.createDirectories(attemptsDirectory);
-                        StagingDirectory.copyPermissions(outputDirectory, attemptsDirectory);
+                        StagingDirectory.createDirectoryLike(outputDirectory, attemptsDirectory);
+                        LocalFiles.syncPath(LocalFiles.getParent(attemptsDirectory));
                     }
                     LocalFiles.syncPath(Files.write(attemptsDirectory.resolve(NAME), new byte[0]));
                     LocalFiles.syncPath(attemptsDirectory);
@@ -35,21 +35,41 @@ public final class OutputMarker {
     }
 
     /**
-     * Throws {@link StoreUnavailableException} unless the marker exists. The output's manifest also
-     * identifies the volume, for a job that runs again after the restore of a backup.
+     * Returns the file system type and inode number of the directory that contains the attempts, or
+     * "" if it is absent. Unlike a device number, both are the same on every client of a volume.
      */
-    public void verifyMarker() throws IOException {
-        Path marker = attemptsDirectory.resolve(NAME);
-        Path manifest = StorageUris.getPath(OutputLayout.getManifestUri(outputUri));
-        if (DirectoryObjectStore.runOperation(
+    public String readParentIdentity() throws IOException {
+        Path parent = LocalFiles.getParent(attemptsDirectory);
+        return DirectoryObjectStore.runOperation(
                 outputUri,
                 _ ->
-                        LocalFiles.findFile(marker).isEmpty()
-                                && LocalFiles.findFile(manifest).isEmpty())) {
+                        Files.isDirectory(parent)
+                                ? Files.getFileStore(parent).type()
+                                        + ":"
+                                        + Files.getAttribute(parent, "unix:ino")
+                                : "");
+    }
+
+    /**
+     * Returns whether the marker exists. The output's manifest also identifies the volume, for a
+     * job that runs again after the restore of a backup.
+     */
+    public boolean isVolumeMarked() throws IOException {
+        Path manifest = StorageUris.getPath(OutputLayout.getManifestUri(outputUri));
+        return DirectoryObjectStore.runOperation(
+                outputUri,
+                _ ->
+                        LocalFiles.findFile(attemptsDirectory.resolve(NAME)).isPresent()
+                                || LocalFiles.findFile(manifest).isPresent());
+    }
+
+    /** Throws {@link StoreUnavailableException} unless {@link #isVolumeMarked}. */
+    public void verifyMarker() throws IOException {
+        if (!isVolumeMarked()) {
             throw new StoreUnavailableException(
                     outputUri,
                     new IOException(
-                            marker
+                            attemptsDirectory.resolve(NAME)
                                     + " is absent; mount the output's volume, or create that file again if it was deleted"));
         }
     }

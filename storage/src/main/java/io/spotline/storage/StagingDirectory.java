@@ -31,13 +31,12 @@ final class StagingDirectory implements AutoCloseable {
     private boolean isKept;
     private @Nullable Thread shutdownHook;
 
-    /** Takes the group and mode of {@code outputDirectory}, if that exists. */
+    /** Takes the permissions of {@code outputDirectory}, if that exists. */
     StagingDirectory(Path parentDirectory, OutputManifest manifest, Path outputDirectory)
             throws IOException {
         this.manifest = manifest;
-        LocalFiles.createDirectories(parentDirectory);
-        root = Files.createDirectory(parentDirectory.resolve(NAME_PREFIX + UUID.randomUUID()));
-        copyPermissions(outputDirectory, root);
+        root = parentDirectory.resolve(NAME_PREFIX + UUID.randomUUID());
+        createDirectoryLike(outputDirectory, root);
         directories.add(root);
         Set<String> relativePaths = new LinkedHashSet<>(manifest.outputs());
         manifest.files().forEach(file -> relativePaths.add(FileLists.getDirectory(file.path())));
@@ -53,13 +52,18 @@ final class StagingDirectory implements AutoCloseable {
     }
 
     /**
-     * Gives {@code target} the group and mode of the directory {@code source}, if that exists, with
-     * full access for its owner. If this user cannot assign that group, the group gets no access.
+     * Creates {@code target} with the permissions of the directory {@code source}, if that exists,
+     * and full access for its owner. If this user cannot assign that group, the group gets no
+     * access.
      */
-    static void copyPermissions(Path source, Path target) throws IOException {
+    static void createDirectoryLike(Path source, Path target) throws IOException {
+        LocalFiles.createDirectories(LocalFiles.getParent(target));
         if (!Files.isDirectory(source)) {
+            Files.createDirectory(target);
             return;
         }
+        // This copies the ACLs. Without them, the mode would grant the ACL mask to the group.
+        Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
         int mode = ((int) Files.getAttribute(source, "unix:mode") & MODE_BITS) | OWNER_BITS;
         Object groupId = Files.getAttribute(source, "unix:gid");
         try {

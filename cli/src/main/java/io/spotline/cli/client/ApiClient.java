@@ -31,10 +31,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of the REST API. Refusals and timeouts are {@link CommandException}s. */
 public final class ApiClient implements AutoCloseable {
+    private static final Duration RETENTION_TIMEOUT = Duration.ofSeconds(5);
     private static final long MIN_POLL_MILLIS = 250;
     private static final long MAX_POLL_MILLIS = 2000;
 
@@ -142,13 +147,30 @@ public final class ApiClient implements AutoCloseable {
         return getMessage("/v1/retained", RetainedJobList.newBuilder()).build();
     }
 
-    /** Clears the retention time of a final report if the job's data has been released since. */
-    public JobReport omitReleasedData(JobReport report) throws IOException, InterruptedException {
-        return report.getRetainedUntilEpochSeconds() == 0
-                        || listRetainedJobs().getJobsList().stream()
-                                .anyMatch(job -> job.getJobId().equals(report.getJobId()))
+    /**
+     * Clears the retention time of a final report unless the leader confirms it within {@link
+     * #RETENTION_TIMEOUT}. The data may have been released, and a store outage blocks the reply.
+     */
+    public JobReport omitReleasedData(JobReport report) throws InterruptedException {
+        return report.getRetainedUntilEpochSeconds() == 0 || isRetentionConfirmed(report.getJobId())
                 ? report
                 : report.toBuilder().clearRetainedUntilEpochSeconds().build();
+    }
+
+    private boolean isRetentionConfirmed(String jobId) throws InterruptedException {
+        FutureTask<RetainedJobList> request = new FutureTask<>(this::listRetainedJobs);
+        Thread.startVirtualThread(request);
+        try {
+            return request
+                    .get(RETENTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .getJobsList()
+                    .stream()
+                    .anyMatch(job -> job.getJobId().equals(jobId));
+        } catch (ExecutionException | TimeoutException _) {
+            return false;
+        } finally {
+            request.cancel(true);
+        }
     }
 
     public void deleteRetainedData(String jobId) throws IOException, InterruptedException {

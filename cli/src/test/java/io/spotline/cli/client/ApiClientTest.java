@@ -12,6 +12,7 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
@@ -58,6 +59,21 @@ class ApiClientTest {
 
         try (ApiClient client = new ApiClient(List.of(follower), credentials, RETRY_TIMEOUT)) {
             assertThat(client.getJob(JOB_ID).getJobId()).isEqualTo(JOB_ID);
+        }
+    }
+
+    @Test
+    void omitsRetentionThatAStoreOutageLeavesUnconfirmed() throws Exception {
+        CoordinatorAddress leader =
+                startServer(
+                        exchange -> sendReply(exchange, 503, "{\"code\": \"store_unreachable\"}"));
+        JobReport report = JobReport.newBuilder().setJobId(JOB_ID).build();
+
+        try (ApiClient client = new ApiClient(List.of(leader), credentials, RETRY_TIMEOUT)) {
+            assertThat(
+                            client.omitReleasedData(
+                                    report.toBuilder().setRetainedUntilEpochSeconds(1).build()))
+                    .isEqualTo(report);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.submission.ReusedParts;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommitDecided;
@@ -75,20 +76,28 @@ final class JobPublisher {
         return Optional.ofNullable(problemsByJobId.get(jobId));
     }
 
-    /** Creates the marker once: a later leader could find a bare mount point there. */
+    /** Creates the marker of a directory output, unless the path may lead to a bare mount point. */
     void markOutput(JobDefinition job) throws IOException, InterruptedException {
-        if (needsMarker(job.getJobId())) {
-            retryStep(
-                    job,
-                    () -> {
-                        new OutputMarker(job.getOutputUri(), job.getJobId()).createMarker();
+        if (StorageUris.isS3Uri(job.getOutputUri())) {
+            return;
+        }
+        retryStep(
+                job,
+                () -> {
+                    Optional<JobMetadata> metadata = findUndecidedJob(job.getJobId());
+                    Optional<String> parentIdentity =
+                            metadata.isEmpty()
+                                    ? Optional.empty()
+                                    : MarkerCreator.createMarker(metadata.get());
+                    if (parentIdentity.isPresent()) {
                         leader.getAppender()
                                 .commitRecord(
                                         leader.getClock()
                                                 .createRecord(job.getJobId())
-                                                .setOutputMarked(true));
-                    });
-        }
+                                                .setOutputMarked(true)
+                                                .setOutputParentIdentity(parentIdentity.get()));
+                    }
+                });
     }
 
     /** Returns once {@link #markOutput} has succeeded, or after {@link #MARKER_TIMEOUT}. */
@@ -100,16 +109,19 @@ final class JobPublisher {
     }
 
     private boolean needsMarker(long jobId) {
+        return findUndecidedJob(jobId)
+                .filter(job -> job.findRecord(RecordCase.OUTPUT_MARKED).isEmpty())
+                .isPresent();
+    }
+
+    private Optional<JobMetadata> findUndecidedJob(long jobId) {
         return leader.getState()
                 .findJob(jobId)
+                .filter(job -> job.getSubmission().getJobSubmitted().getHasOutputMarker())
                 .filter(
                         job ->
                                 !job.isEnded()
-                                        && job.getSubmission()
-                                                .getJobSubmitted()
-                                                .getHasOutputMarker())
-                .filter(job -> job.findRecord(RecordCase.OUTPUT_MARKED).isEmpty())
-                .isPresent();
+                                        && job.findRecord(RecordCase.COMMIT_DECIDED).isEmpty());
     }
 
     /** Starts to verify a {@code commit_decided} record that the scheduler has proposed. */

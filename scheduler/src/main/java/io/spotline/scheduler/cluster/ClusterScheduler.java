@@ -551,7 +551,7 @@ public final class ClusterScheduler implements Scheduler {
                 outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
         jobsById.values().forEach(components.ledger::updateCounters);
         jobsById.values().stream()
-                .filter(job -> !job.isEnding || job.isCommitDecided)
+                .filter(job -> !job.isEnding || job.completionMicros.size() == job.usedStageCount)
                 .forEach(components.accountant::proposeAccounting);
         proposeStatistics();
     }

@@ -179,7 +179,8 @@ public final class StageReuser {
     /** Returns whether the check has ended. */
     private boolean advanceCheck(JobRun job, Check check) {
         if (job.isEnding) {
-            return true;
+            // The leader can reject the commit, and the job then needs its files for the rebuild.
+            return false;
         }
         if (job.reuse.isAwaitingFiles) {
             if (outbox.getNowMicros() < check.deadlineMicros

@@ -68,6 +68,40 @@ class ResumeTest {
     }
 
     @Test
+    void rebuildsPartAfterNewLeaderRejectsTheCommit() {
+        finishJobWithoutDecision();
+        cluster.replaceLeader();
+        cluster.registerWorker(cluster.createRegistration(1, 4).addJobIds(JOB_ID));
+        cluster.advanceTime(2 * GRACE_MICROS);
+        reportFiles(1, JOB_ID, 0, 1, 2);
+
+        cluster.rejectCommit("", 0);
+
+        assertThat(cluster.leases).extracting(Lease::getStageIndex).containsExactly(1);
+    }
+
+    @Test
+    void recordsTimesWhileTheCommitIsVerified() {
+        finishJobWithoutDecision();
+
+        cluster.advanceTime(100_000_000);
+
+        assertThat(cluster.records)
+                .anyMatch(record -> record.getAccounting().getWallSeconds() >= 100);
+    }
+
+    private void finishJobWithoutDecision() {
+        cluster.decidesCommits = false;
+        startResumedJob();
+        reportFiles(1, JOB_ID, 0, 1, 2);
+        reportFiles(2, JOB_ID);
+        cluster.finishTask(FIRST_DIGEST);
+        while (!cluster.leases.isEmpty()) {
+            cluster.finishTask(1);
+        }
+    }
+
+    @Test
     void copyOfTheSampleDoesNotCountAsItsRebuild() {
         startResumedJob();
         reportFiles(1, JOB_ID, 0, 1, 2);

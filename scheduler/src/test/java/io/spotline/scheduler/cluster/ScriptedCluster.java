@@ -77,6 +77,8 @@ final class ScriptedCluster {
     boolean hasUnverifiedOperator;
 
     /** Declarations for the next submission. */
+    boolean decidesCommits = true;
+
     StageGraph graphOptions = StageGraph.getDefaultInstance();
 
     long partitionBytes = 1000;
@@ -261,6 +263,12 @@ final class ScriptedCluster {
         }
     }
 
+    void rejectCommit(String outputName, int partitionIndex) {
+        deliverEvent(
+                new SchedulerEvent.CommitRejected(
+                        JOB_ID, Map.of(outputName, List.of(partitionIndex))));
+    }
+
     boolean isCommitDecided() {
         return records.stream().anyMatch(MetadataRecord::hasCommitDecided);
     }
@@ -310,9 +318,12 @@ final class ScriptedCluster {
                         && command
                                 instanceof
                                 SchedulerCommand.ProposeRecords(List<MetadataRecord> proposed)) {
-                    records.addAll(proposed);
-                    proposed.forEach(
-                            record -> events.add(new SchedulerEvent.RecordCommitted(record)));
+                    for (MetadataRecord record : proposed) {
+                        if (decidesCommits || !record.hasCommitDecided()) {
+                            records.add(record);
+                            events.add(new SchedulerEvent.RecordCommitted(record));
+                        }
+                    }
                 } else if (command
                         instanceof
                         SchedulerCommand.SendMessage(long workerId, LeaderMessage message)) {

@@ -2,8 +2,13 @@ package io.spotline.testbed.store;
 
 import static io.spotline.testbed.store.StoreFixtures.generateBytes;
 import static io.spotline.testbed.store.StoreFixtures.writeAttempts;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.storage.DirectoryListing;
 import io.spotline.storage.Globs;
@@ -21,6 +26,10 @@ import io.spotline.storage.StorageUris;
 import io.spotline.testsupport.Conditions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,6 +37,7 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,6 +151,53 @@ class DirectoryContractTest extends ObjectStoreContract {
 
         assertThat((int) Files.getAttribute(output, "unix:mode") & 07777).isEqualTo(02750);
         assertThat((int) Files.getAttribute(copy, "unix:mode") & 07777).isEqualTo(0700);
+    }
+
+    @Test
+    void keepsAclOfAnEmptyOutputDirectory() throws Throwable {
+        // user::rwx, user:12345:rwx, group::---, mask::rwx, other::---
+        byte[] acl =
+                HexFormat.of()
+                        .parseHex(
+                                "02000000"
+                                        + "01000700ffffffff"
+                                        + "0200070039300000"
+                                        + "04000000ffffffff"
+                                        + "10000700ffffffff"
+                                        + "20000000ffffffff");
+        Path output = Files.createDirectories(StorageUris.getPath(base + "out"));
+        assumeTrue(callAclFunction("setxattr", output, acl) == 0, "the file system supports ACLs");
+
+        finishJob(store, writeAttempts(store, base + "out", 1));
+
+        byte[] publishedAcl = new byte[acl.length];
+        callAclFunction("getxattr", output, publishedAcl);
+        assertThat(publishedAcl).isEqualTo(acl);
+    }
+
+    /** The JDK has no API for POSIX ACLs. {@code getxattr} ignores the last argument. */
+    @SuppressWarnings("restricted")
+    private static int callAclFunction(String functionName, Path path, byte[] acl)
+            throws Throwable {
+        Linker linker = Linker.nativeLinker();
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment value = arena.allocateFrom(JAVA_BYTE, acl);
+            int result =
+                    (int)
+                            linker.downcallHandle(
+                                            linker.defaultLookup().findOrThrow(functionName),
+                                            FunctionDescriptor.of(
+                                                    JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG,
+                                                    JAVA_INT))
+                                    .invokeExact(
+                                            arena.allocateFrom(path.toString()),
+                                            arena.allocateFrom("system.posix_acl_access"),
+                                            value,
+                                            value.byteSize(),
+                                            0);
+            value.asByteBuffer().get(acl);
+            return result;
+        }
     }
 
     @Test

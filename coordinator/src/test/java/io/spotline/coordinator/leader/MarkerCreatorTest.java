@@ -1,0 +1,75 @@
+package io.spotline.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputMarker;
+import io.spotline.storage.StorageUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The output is directly below the mount point. Renaming that directory simulates an unmount. */
+class MarkerCreatorTest {
+    private static final long JOB_ID = 1;
+
+    @TempDir private Path directory;
+
+    @Test
+    void createsDeletedMarkerAgainOnlyOnTheSameVolume() throws IOException {
+        String parentIdentity =
+                MarkerCreator.createMarker(new JobMetadata(List.of(createSubmission())))
+                        .orElseThrow();
+        StateRecord marking =
+                StateRecord.newBuilder()
+                        .setRecord(
+                                MetadataRecord.newBuilder()
+                                        .setOutputMarked(true)
+                                        .setOutputParentIdentity(parentIdentity))
+                        .build();
+        JobMetadata job = new JobMetadata(List.of(createSubmission(), marking));
+        LocalFiles.deleteTree(getAttemptsDirectory());
+
+        unmountVolume();
+        MarkerCreator.createMarker(job);
+        assertThat(directory.resolve("volume")).isEmptyDirectory();
+
+        mountVolume();
+        MarkerCreator.createMarker(job);
+        assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
+    }
+
+    private StateRecord createSubmission() {
+        StateRecord.Builder record = StateRecord.newBuilder();
+        var submission = record.getRecordBuilder().getJobSubmittedBuilder();
+        submission.getDefinitionBuilder().setJobId(JOB_ID).setOutputUri(getOutputUri());
+        submission.getGraphBuilder().addStagesBuilder().setOutputKind(OutputKind.OUTPUT_KIND_SINK);
+        return record.build();
+    }
+
+    private String getOutputUri() {
+        return StorageUris.formatFileUri(directory.resolve("volume/output"));
+    }
+
+    private Path getAttemptsDirectory() {
+        return StorageUris.getPath(OutputLayout.getAttemptsUri(getOutputUri(), JOB_ID));
+    }
+
+    private void unmountVolume() throws IOException {
+        Files.move(directory.resolve("volume"), directory.resolve("unmounted"));
+        Files.createDirectory(directory.resolve("volume"));
+    }
+
+    private void mountVolume() throws IOException {
+        Files.delete(directory.resolve("volume"));
+        Files.move(directory.resolve("unmounted"), directory.resolve("volume"));
+    }
+}
