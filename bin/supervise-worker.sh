@@ -38,7 +38,7 @@ wait_for_child() {
 # Usage: supervise_worker JAVA ARGUMENT...
 # The JVM empties its crash record unless it needs a successor: job code can cause any exit status.
 supervise_worker() {
-  local crash_record error_report child_pid='' start_seconds
+  local crash_record error_report filter_lock child_pid='' start_seconds
   local exit_status=0 signal_count=0 short_run_count=0 delay_seconds
   command -v setpriv >/dev/null || fail "setpriv is not on PATH; install util-linux 2.33 or later"
   if [[ -n ${SPOTLINE_CRASH_RECORD:-} ]]; then
@@ -49,6 +49,8 @@ supervise_worker() {
     open_anonymous_file crash_record
   fi
   open_anonymous_file error_report
+  open_anonymous_file filter_lock
+  redact_output "$filter_lock"
   trap '((++signal_count)); kill -TERM "$child_pid" 2>/dev/null || true' TERM INT HUP
   while ((signal_count == 0)); do
     start_seconds=$SECONDS

@@ -1,9 +1,10 @@
-# A process that inherits the worker's stdout can write the secret key to the worker's log (open)
+# A process that inherits the worker's stdout writes the secret key to the worker's log
 
 - Found by: an independent tester (a model) of the worker's fixes.
-- Symptom: `new ProcessBuilder("env").inheritIO()` in a function writes the store's secret key to the worker's own log. Job logs and reports are redacted.
+- Symptom: `new ProcessBuilder("env").inheritIO()` in a function wrote the store's secret key to the worker's own log. Job logs and reports were redacted.
 - Cause: `StandardStreams` wraps `System.out` and `System.err`, not descriptors 1 and 2.
-- Options: A pipe that the JVM itself drains loses the JVM's crash messages, and can deadlock when the JVM writes a thread dump at a safepoint.
-  A filter process under the supervisor has neither problem, but must survive signals to the process group and stay apart from the
-  detection of leaked processes. It is the likely fix. docs/limits.md states the limit.
-- Test: `WorkerLogRedactionIT`, expected to fail
+- Fix: The supervisor passes both descriptors through `sed` (`bin/redact-output.sh`). The filters have their own sessions, ignore the notice's signals,
+  lack the marker of leaked processes, and end with their input. The supervisor's exit waits up to 2 s for them, so a failed start's message is in the log.
+- Rejected: A pipe that the JVM itself drains loses the JVM's crash messages, and can deadlock when the JVM writes a thread dump at a safepoint.
+- Cost: Four small processes per worker that has a secret in its environment. A line appears once it is complete.
+- Test: `WorkerLogRedactionIT`

@@ -18,6 +18,10 @@
       <outputDirectory>bin</outputDirectory>
     </file>
     <file>
+      <source>../bin/redact-output.sh</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
+    <file>
       <source>../bin/find-jdk.sh</source>
       <outputDirectory>bin</outputDirectory>
     </file>

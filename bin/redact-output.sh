@@ -1,0 +1,45 @@
+# shellcheck shell=bash
+# Replaces the store's credentials in all that a worker's processes write to descriptors 1 and 2.
+# The filters are separate processes, so that they also copy the last output of a crashing JVM.
+
+# As in io.spotline.execution.Secrets.
+secret_variables=(AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN AWS_CONTAINER_AUTHORIZATION_TOKEN)
+min_secret_length=8
+# A process that a job has leaked can hold a filter's input open.
+filter_exit_timeout_seconds=2
+
+# Prints a sed command for each secret in the environment.
+print_redaction_script() {
+  local variable secret
+  for variable in "${secret_variables[@]}"; do
+    while IFS=$' \t\r' read -r secret; do
+      ((${#secret} < min_secret_length)) || printf '%s\n' "$secret"
+    done <<<"${!variable:-}"
+  done | LC_ALL=C sed 's|[][\\/.*^$]|\\&|g; s|.*|s/&/[redacted]/g|'
+}
+
+# Copies stdin to stdout through the sed script $1, in a detached process that ends with its input.
+# The script is no argument of any process. If sed fails, as on a full disk, the rest of the current
+# line is dropped and another sed continues.
+start_filter() {
+  trap '' HUP INT QUIT TERM
+  # shellcheck disable=SC2016
+  SPOTLINE_SED_SCRIPT=$1 LC_ALL=C exec setsid --fork bash -c '
+    until stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do read -r || break; done'
+}
+
+# Redirects this shell's stdout and stderr through filters, and makes its exit wait for them.
+# The filters hold a lock of the file $1 while they run.
+redact_output() {
+  local sed_script lock_descriptor
+  sed_script=$(print_redaction_script)
+  [[ -n $sed_script ]] || return 0
+  command -v stdbuf >/dev/null || fail "stdbuf is not on PATH; install coreutils"
+  filter_lock_file=$1
+  exec {lock_descriptor}>"$filter_lock_file"
+  flock "$lock_descriptor"
+  exec > >(start_filter "$sed_script")
+  exec 2> >(start_filter "$sed_script" >&2)
+  exec {lock_descriptor}>&-
+  trap 'exec &>/dev/null; flock -w "$filter_exit_timeout_seconds" "$filter_lock_file" true || true' EXIT
+}
