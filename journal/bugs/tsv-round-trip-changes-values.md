@@ -9,5 +9,9 @@
 - Rejected: Quoting blank rows, the first fix. An independent tester (a model) showed that it changed the bytes for other tools, made readers with other options return `""`, and refused the value `""`.
   Quoting or refusing `.` would break BED and VCF columns.
 - Cost: A job that writes text columns as TSV has side outputs. A submission looks for manifests above its inputs.
-  Named files, outputs of `LocalRunner` or of earlier releases, and copies without the manifest have no description and are read as before. A U+FEFF at the start of a part is still read as a byte order mark.
-- Test: `TsvRoundTripIT`; `ExactRecordsTest.readsEveryValueOfOwnTsv`, with `LocalRunner`, is expected to fail
+  A directory of `LocalRunner` gets a manifest if one of its outputs has such a value.
+- Second fix: A named file's encoder reports its values too, and the commit takes the union over the sink's ancestors. `LocalRunner` writes the
+  description (`LocalManifests`). A value that starts with U+FEFF marks the output, whose files are then read without skipping a byte order mark.
+- No fix is possible for a file of 0.3.0 or a copy without its manifest: null and `.` have the same bytes, and nothing else records which was meant.
+  Such a file is a table like any other, and the documented rules apply.
+- Test: `TsvRoundTripIT`; `ExactRecordsTest.readsEveryValueOfOwnTsv`, `readsALeadingByteOrderMarkOfOwnTsv` and `readsEveryValueOfNamedTsvFiles`

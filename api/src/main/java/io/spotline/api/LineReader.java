@@ -73,11 +73,11 @@ public final class LineReader implements Closeable {
     }
 
     /**
-     * Like {@link #open}, for a whole stream whose first line is like any other: no signature is
+     * Like {@link #open}, for a file whose first line is like any other: no signature is
      * recognized, and a leading U+FEFF is kept.
      */
     public static LineReader openVerbatim(FileSplit split) throws IOException {
-        return new LineReader(split.getWholeFile());
+        return split.isFirst() ? new LineReader(split) : open(split);
     }
 
     /** Advances to the next line if it belongs to the split, and returns whether it did. */

@@ -21,6 +21,7 @@ import io.spotline.genomics.VcfFormat;
 import io.spotline.genomics.VcfHeader;
 import io.spotline.genomics.VcfItem;
 import io.spotline.genomics.VcfOutput;
+import io.spotline.storage.LocalFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -45,7 +46,7 @@ class ExactRecordsTest {
     private static final String READ = "r\t0\tc\t1\t0\t1M\t*\t0\t0\tA\tI\n";
     private static final String COLUMNS = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO";
 
-    record Cell(String text) {}
+    record Cell(@Nullable String text) {}
 
     @TempDir Path directory;
 
@@ -273,29 +274,68 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail("LocalRunner writes no manifest, so nothing describes the output's values")
     void readsEveryValueOfOwnTsv() throws Exception {
         assertThat(writeAndReadCells("", ".")).containsExactly("", ".");
     }
 
     @Test
-    @ExpectedToFail("The reader takes the character for a byte order mark")
     void readsALeadingByteOrderMarkOfOwnTsv() throws Exception {
         assertThat(writeAndReadCells("\uFEFFa")).containsExactly("\uFEFFa");
     }
 
-    private List<String> writeAndReadCells(String... values) throws Exception {
+    @Test
+    void readsEveryValueOfNamedTsvFiles() throws Exception {
+        String[] values = {"\uFEFFa", "", ".", " "};
         Path output =
                 runJob(
-                        pipeline ->
-                                pipeline.range(values.length)
-                                        .map(
-                                                Cell.class,
-                                                index -> new Cell(values[index.intValue()]))
-                                        .writeTsv("a"));
+                        pipeline -> {
+                            createCells(pipeline, values).toFile("single").writeTsv();
+                            createCells(pipeline, values)
+                                    .toFilePerKey("keyed", _ -> "k")
+                                    .writeTsv();
+                            pipeline.range(1)
+                                    .map(Cell.class, _ -> new Cell(null))
+                                    .toFile("nulls")
+                                    .writeTsv();
+                        });
+
+        assertThat(readCells(output.resolve("single"))).containsExactly(values);
+        assertThat(readCells(output.resolve("keyed"))).containsExactly(values);
+        assertThat(readCells(output.resolve("nulls"))).containsExactly("null");
+    }
+
+    @Test
+    void describesLocalRunsThatShareADirectory() throws Exception {
+        Path output = directory.resolve("shared");
+        for (String name : List.of("kept", "replaced")) {
+            LocalRunner.runJob(
+                    pipeline -> createCells(pipeline, ".").writeTsv(name), Map.of(), output);
+        }
+        LocalFiles.deleteTree(output.resolve("replaced"));
+        LocalRunner.runJob(
+                pipeline ->
+                        pipeline.range(1).map(Cell.class, _ -> new Cell(null)).writeTsv("replaced"),
+                Map.of(),
+                output);
+
+        assertThat(readCells(output.resolve("kept"))).containsExactly(".");
+        assertThat(readCells(output.resolve("replaced"))).containsExactly("null");
+    }
+
+    private List<String> writeAndReadCells(String... values) throws Exception {
+        return readCells(
+                runJob(pipeline -> createCells(pipeline, values).writeTsv("a")).resolve("a"));
+    }
+
+    private static Dataset<Cell> createCells(Pipeline pipeline, String... values) {
+        return pipeline.range(values.length)
+                .map(Cell.class, index -> new Cell(values[index.intValue()]));
+    }
+
+    private List<String> readCells(Path outputDirectory) throws Exception {
         return readRecords(
                 pipeline ->
-                        pipeline.readTsv(output + "/a/part-*", Cell.class)
+                        pipeline.readTsv(outputDirectory + "/*", Cell.class)
                                 .map(String.class, cell -> String.valueOf(cell.text())));
     }
 

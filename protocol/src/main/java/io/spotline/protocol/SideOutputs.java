@@ -2,10 +2,13 @@ package io.spotline.protocol;
 
 import com.google.protobuf.ByteString;
 import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
+import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.TsvColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +58,32 @@ public final class SideOutputs {
                 .putAllFileDigests(fileDigests)
                 .addAllRejectedRecords(records)
                 .build();
+    }
+
+    /**
+     * Returns the columns of the TSV outputs that have an ambiguous value, by output name. A named
+     * file's records are encoded, and so described, by an ancestor of its sink.
+     */
+    public static Map<String, TsvColumns> describeTsvOutputs(
+            StageGraph graph, List<SideOutput> stageSums) {
+        Map<String, TsvColumns> columnsByOutput = new TreeMap<>();
+        // In a job of an earlier release, some parts may not have reported their columns.
+        if (!graph.getHasTsvColumns()) {
+            return columnsByOutput;
+        }
+        List<TsvColumns> stageColumns = new ArrayList<>();
+        for (Stage stage : graph.getStagesList()) {
+            TsvColumns columns = stageSums.get(stageColumns.size()).getTsvColumns();
+            for (StageInput input : stage.getInputsList()) {
+                columns = mergeColumns(columns, stageColumns.get(input.getStageIndex()));
+            }
+            stageColumns.add(columns);
+            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
+                    && columns.getHasAmbiguousValue()) {
+                columnsByOutput.put(stage.getOutputName(), columns);
+            }
+        }
+        return columnsByOutput;
     }
 
     private static TsvColumns mergeColumns(TsvColumns first, TsvColumns second) {

@@ -127,7 +127,7 @@ final class LocalInputs {
     }
 
     /** Returns null for a deleted or unreadable file, which the task that opens it reports. */
-    private static @Nullable String computeDigest(Path file) throws IOException {
+    static @Nullable String computeDigest(Path file) throws IOException {
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         byte[] buffer = new byte[BUFFER_BYTES];
         try (InputStream input = Files.newInputStream(file)) {

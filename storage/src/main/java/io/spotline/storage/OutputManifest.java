@@ -84,6 +84,13 @@ public record OutputManifest(
         outputs.forEach(OutputManifest::checkPath);
     }
 
+    /** Describes outputs that have no commit, so {@code jobId} is also the commit id. */
+    static OutputManifest describeTsvOutputs(
+            String jobId, Map<String, TsvValues> tsvValues, List<Entry> files) {
+        return new OutputManifest(
+                FORMAT, VERSION, jobId, jobId, List.copyOf(tsvValues.keySet()), tsvValues, files);
+    }
+
     /** Describes {@code commit}, with objects relative to {@code baseUri}. */
     static OutputManifest createManifest(OutputCommit commit, String baseUri) {
         HexFormat hex = HexFormat.of();

@@ -47,7 +47,7 @@ class TsvRoundTripIT {
                                         .map(value -> value.isEmpty() ? "|" : value + "|null")
                                         .toList());
                 assertThat(readLines(output.resolve("mixed"))).containsExactly("null", "null");
-                assertThat(readLines(output.resolve("named"))).containsExactly("\"a,b\"");
+                assertThat(readLines(output.resolve("named"))).isEqualTo(VALUES);
             }
 
             String jobId =

@@ -4,6 +4,8 @@ import io.spotline.api.FileEncoder;
 import io.spotline.execution.file.FileOutput.EncodedRecord;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.sink.LineEncoder;
+import io.spotline.execution.task.SideOutputCollector;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,6 +67,10 @@ public final class RecordEncoder<S, T> extends Operator<S> {
                 encodersByKey.clear();
             }
             encoder = definition.createEncoder(context, key);
+            SideOutputCollector sideOutput = context.task().getSideOutput();
+            if (sideOutput != null && encoder instanceof LineEncoder<T> lines) {
+                lines.trackValues(sideOutput.getTsvValues());
+            }
             encodersByKey.put(key, new SoftReference<>(encoder));
             if (pinnedEncoders.size() < MAX_PINNED_ENCODER_COUNT) {
                 pinnedEncoders.add(encoder);

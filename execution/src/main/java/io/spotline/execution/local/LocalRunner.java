@@ -30,12 +30,15 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.FileLists;
 import io.spotline.storage.Globs;
+import io.spotline.storage.LocalManifests;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.TsvValues;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -154,6 +157,7 @@ public final class LocalRunner {
         if (graph.hasRejectsOutput()) {
             writeRejects(results, graph.getRejectsOutput().getOutputName());
         }
+        updateManifest(results);
         return results;
     }
 
@@ -172,6 +176,27 @@ public final class LocalRunner {
                             .setStageName(results.getLast().name())
                             .build(),
                     null);
+        }
+    }
+
+    private void updateManifest(List<StageResult> results) throws IOException {
+        Map<String, TsvColumns> columnsByOutput =
+                SideOutputs.describeTsvOutputs(
+                        job.getStageGraph(),
+                        results.stream().map(StageResult::sumSideOutputs).toList());
+        for (Stage stage : job.getStageGraph().getStagesList()) {
+            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
+                TsvColumns columns = columnsByOutput.get(stage.getOutputName());
+                LocalManifests.updateOutput(
+                        store,
+                        outputDirectory,
+                        stage.getOutputName(),
+                        columns == null
+                                ? null
+                                : new TsvValues(
+                                        columns.getPeriodColumnsList(),
+                                        columns.getNullColumnsList()));
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import io.spotline.api.FileSink;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.codec.DataType;
+import io.spotline.execution.sink.LineFormat;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.RejectsOutput;
@@ -246,6 +247,10 @@ final class Graph {
                                     glob.offsetByCodePoints(glob.length(), -MAX_GLOB_NAME_LENGTH));
         }
         return stage.toBuilder().setName(glob + ": " + stage.getName()).build();
+    }
+
+    void addLineFormat(LineFormat<?> format) {
+        hasTsvColumns |= format.tracksValues() && !formatVersion.usesLegacyRules();
     }
 
     String computeFingerprint() {

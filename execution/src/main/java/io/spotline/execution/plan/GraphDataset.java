@@ -282,7 +282,7 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public void writeTsv(String outputName, OutputOptions options, TsvOptions tsvOptions) {
         LineFormat<T> format = LineFormat.createTsvFormat(type, tsvOptions);
-        graph.hasTsvColumns |= format.tracksValues() && !graph.formatVersion.usesLegacyRules();
+        graph.addLineFormat(format);
         addTextSink("writeTsv", outputName, options.getFileSuffix(".tsv"), format, options)
                 .addFunctions(tsvOptions.toString());
     }

@@ -161,10 +161,11 @@ record GraphFileSink<S, T>(
 
     @Override
     public void writeTsv(OutputOptions options, TsvOptions tsvOptions) {
+        LineFormat<T> format = LineFormat.createTsvFormat(type, tsvOptions);
+        dataset.graph.addLineFormat(format);
         addOperators(
                 "writeTsv",
-                LineEncoder.createFormat(
-                        LineFormat.createTsvFormat(type, tsvOptions), options, ".tsv"),
+                LineEncoder.createFormat(format, options, ".tsv"),
                 options.toString(),
                 tsvOptions.toString());
     }

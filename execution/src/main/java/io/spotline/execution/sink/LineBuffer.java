@@ -3,6 +3,7 @@ package io.spotline.execution.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
+import io.spotline.execution.task.TsvValueTracker;
 import io.spotline.protocol.message.TsvColumns;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,9 +17,17 @@ final class LineBuffer {
     private static final int MAX_PLAIN_SCALE = 100;
     private static final int MAX_QUOTED_BYTES = 80;
 
-    private final TsvValueTracker values = new TsvValueTracker();
+    private final TsvValueTracker values;
     private byte[] bytes = new byte[1 << 12];
     private int length;
+
+    LineBuffer() {
+        this(new TsvValueTracker());
+    }
+
+    LineBuffer(TsvValueTracker values) {
+        this.values = values;
+    }
 
     int getLength() {
         return length;
@@ -67,8 +76,8 @@ final class LineBuffer {
         values.addValue(columnIndex, value);
     }
 
-    TsvColumns describeColumns() {
-        return values.describeColumns();
+    TsvColumns takeColumns() {
+        return values.takeColumns();
     }
 
     /** Throws if the last field, which holds a value, equals {@code nullMarker}. */

@@ -4,6 +4,7 @@ import io.spotline.api.FileEncoder;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputFormat;
 import io.spotline.api.OutputOptions;
+import io.spotline.execution.task.TsvValueTracker;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 public final class LineEncoder<T> implements FileEncoder<T> {
     private final LineFormat<T> format;
     private final OutputOptions options;
-    private final LineBuffer buffer = new LineBuffer();
+    private LineBuffer buffer = new LineBuffer();
 
     private LineEncoder(LineFormat<T> format, OutputOptions options) {
         this.format = format;
@@ -61,6 +62,11 @@ public final class LineEncoder<T> implements FileEncoder<T> {
         if (partIndex == 0 || options.repeatsHeader()) {
             options.header().lines().forEach(buffer::appendLine);
         }
+    }
+
+    /** Adds the TSV values of later records to {@code values}. */
+    public void trackValues(TsvValueTracker values) {
+        buffer = new LineBuffer(values);
     }
 
     @Override

@@ -45,7 +45,7 @@ public final class PartFileWriter<T> implements PartWriter<T> {
 
     @Override
     public Optional<TsvColumns> describeColumns() {
-        return format.tracksValues() ? Optional.of(buffer.describeColumns()) : Optional.empty();
+        return format.tracksValues() ? Optional.of(buffer.takeColumns()) : Optional.empty();
     }
 
     @Override

@@ -52,7 +52,11 @@ public final class TsvFormat<T> implements InputFormat<T> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        try (LineReader lines = LineReader.open(split)) {
+        boolean isDescribed = WrittenColumns.isDescribed(split);
+        try (LineReader lines =
+                isDescribed && !hasHeader
+                        ? LineReader.openVerbatim(split)
+                        : LineReader.open(split)) {
             List<String> columnNames = parser.getComponentNames();
             int[] fieldIndexes = IntStream.range(0, columnNames.size()).toArray();
             if (hasHeader) {
@@ -66,13 +70,12 @@ public final class TsvFormat<T> implements InputFormat<T> {
             WrittenColumns written = new WrittenColumns(split, type, fieldIndexes, options);
             TabFields fields = new TabFields(lines, options, written::isValue);
             // With a null marker, a row of only tabs is a record of empty strings or of nulls.
-            boolean skipsEmptyRows =
-                    hasHeader && options.nullMarker().isEmpty() && !written.isDescribed();
+            boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty() && !isDescribed;
             boolean keepsBlankLines =
                     columnNames.size() == 1 && written.isValue(0, /* isEmpty= */ true);
             boolean hasLiteralQuotes =
                     options.hasLiteralQuotes()
-                            || written.isDescribed()
+                            || isDescribed
                             || (!hasHeader && written.isCommitted());
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];

@@ -21,11 +21,8 @@ final class WrittenColumns {
 
     /** Component {@code i} of {@code type} is read from field {@code fieldIndexes[i]}. */
     WrittenColumns(FileSplit split, Class<?> type, int[] fieldIndexes, TsvOptions options) {
-        object =
-                split instanceof ObjectSplit stored
-                        ? stored.split()
-                        : InputSplit.getDefaultInstance();
-        if (!isDescribed()) {
+        object = getObject(split);
+        if (!isDescribed(split)) {
             return;
         }
         TsvColumns columns = object.getTsvColumns();
@@ -45,13 +42,19 @@ final class WrittenColumns {
         }
     }
 
+    private static InputSplit getObject(FileSplit split) {
+        return split instanceof ObjectSplit stored
+                ? stored.split()
+                : InputSplit.getDefaultInstance();
+    }
+
     boolean isCommitted() {
         return object.getIsCommitted();
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
-    boolean isDescribed() {
-        return object.getTsvColumns().getHasAmbiguousValue();
+    static boolean isDescribed(FileSplit split) {
+        return getObject(split).getTsvColumns().getHasAmbiguousValue();
     }
 
     /** See {@link TabFields.ValuePredicate}. */

@@ -43,6 +43,8 @@ public final class SideOutputCollector {
 
     private boolean isInRange = true;
 
+    private final TsvValueTracker tsvValues = new TsvValueTracker();
+
     // Guarded by this.
     private final List<SideOutput> parts = new ArrayList<>();
     private final Map<String, Long> fileDigests = new HashMap<>();
@@ -138,6 +140,11 @@ public final class SideOutputCollector {
         addFileDigests(part.getFileDigestsMap());
     }
 
+    /** Returns the tracker for a named file's records. Each range reports its own values. */
+    public TsvValueTracker getTsvValues() {
+        return tsvValues;
+    }
+
     public void addTsvColumns(TsvColumns columns) {
         addPart(SideOutput.newBuilder().setTsvColumns(columns).build());
     }
@@ -156,6 +163,10 @@ public final class SideOutputCollector {
             if (count != 0) {
                 counts.putCounters(counterNames.get(index), count);
             }
+        }
+        TsvColumns columns = tsvValues.takeColumns();
+        if (!columns.equals(TsvColumns.getDefaultInstance())) {
+            counts.setTsvColumns(columns);
         }
         parts.add(counts.build());
         SideOutput sum = SideOutputs.sumParts(isRepetition ? List.of() : parts);

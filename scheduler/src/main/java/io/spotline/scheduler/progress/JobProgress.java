@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
@@ -287,18 +288,20 @@ public final class JobProgress {
 
     private static CommitDecided describeCommit(JobRun job) {
         CommitDecided.Builder record = CommitDecided.newBuilder();
+        Map<String, TsvColumns> columnsByOutput =
+                SideOutputs.describeTsvOutputs(
+                        job.submission.getGraph(),
+                        job.stages.stream()
+                                .map(stage -> stage.results.sideOutput.sumResults())
+                                .toList());
         for (StageRun stage : job.stages) {
             if (stage.isSink()) {
                 CommittedOutput.Builder output =
                         record.addOutputsBuilder()
                                 .setOutputName(stage.plan.getOutputName())
                                 .setFileSuffix(stage.plan.getFileSuffix());
-                TsvColumns columns = stage.results.sideOutput.sumResults().getTsvColumns();
-                // In a job of an earlier release, some parts may not have reported their columns.
-                if (job.submission.getGraph().getHasTsvColumns()
-                        && columns.getHasAmbiguousValue()) {
-                    output.setTsvColumns(columns);
-                }
+                Optional.ofNullable(columnsByOutput.get(output.getOutputName()))
+                        .ifPresent(output::setTsvColumns);
                 for (Partition part : stage.partitions) {
                     output.addObjectIds(part.objectId)
                             .addLengths(part.storedBytes)

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes TSV outputs with default options or, with the argument {@code input}, reads them. */
 public final class TsvRoundTripJob implements Job {
-    public static final List<String> VALUES = List.of("", "a", ".", " ", "\"a,b\"", "\"\"", "");
+    public static final List<String> VALUES =
+            List.of("\uFEFFa", "", "a", ".", " ", "\"a,b\"", "\"\"", "");
 
     record Cell(@Nullable String text) {}
 
@@ -39,7 +40,7 @@ public final class TsvRoundTripJob implements Job {
         pipeline.range(2)
                 .map(Cell.class, index -> new Cell(index == 0 ? "." : null))
                 .writeTsv("mixed");
-        pipeline.range(1).map(Cell.class, _ -> new Cell("\"a,b\"")).toFile("named").writeTsv();
+        values.map(Cell.class, Cell::new).toFile("named").writeTsv();
     }
 
     private static void readTables(Pipeline pipeline, String input) {
