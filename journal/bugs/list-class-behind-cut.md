@@ -6,6 +6,5 @@
 - Fix: A stage runs undivided once a list has a supertype that job code can name and that `ArrayList` lacks. The JDK's unmodifiable lists
   have none.
 - Cost: Stages whose records at the cut hold a `LinkedList` or a library's list are not divided.
-- Not fixed: Identity. A piece is decoded in another JVM, where the original object does not exist, and `==` cannot be told from the JVM's
-  other reference comparisons without the types of its operands. The determinism rules require comparison by content.
+- Identity: see [record-identity-behind-cut.md](record-identity-behind-cut.md).
 - Test: `PieceCodecTest.refusesAListThatAFunctionCanCastToItsClass`

@@ -65,7 +65,11 @@ final class CodeDigester {
 
     /** {@code staticFields} are those that the code reads, or exposes to a library. */
     record Code(
-            long digest, Reach reach, Set<MemberName> staticFields, Set<String> usedClassNames) {}
+            long digest,
+            Reach reach,
+            Set<MemberName> staticFields,
+            Set<String> usedClassNames,
+            Set<MemberName> methods) {}
 
     /** The JDK's methods that select a class or a member at run time. */
     private static final Pattern REFLECTIVE_METHOD =
@@ -154,7 +158,8 @@ final class CodeDigester {
                 hash.putInt(index);
             }
         }
-        return new Code(hash.getAsLong(), reach, staticFields, usedClassNames);
+        return new Code(
+                hash.getAsLong(), reach, staticFields, usedClassNames, indexesByMethod.keySet());
     }
 
     private void addMethod(MemberName method) {

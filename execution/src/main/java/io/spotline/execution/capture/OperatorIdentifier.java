@@ -35,6 +35,7 @@ public final class OperatorIdentifier {
     private final TimeZone defaultZone = TimeZone.getDefault();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
+    private final Map<MemberName, Boolean> comparisonsByMethod = new HashMap<>();
     private @Nullable Code pluginCode;
 
     /** {@code operators} are all those of the job, whose {@code define} has returned. */
@@ -54,6 +55,15 @@ public final class OperatorIdentifier {
 
     public OperatorIdentity identifyOperator(OperatorFunctions operator) {
         Closure closure = new Closure(Scope.TASK, operator, _ -> true);
+        boolean comparesReferences =
+                closure.methods.stream()
+                        .anyMatch(
+                                method ->
+                                        comparisonsByMethod.computeIfAbsent(
+                                                method,
+                                                _ ->
+                                                        ReferenceComparisons.comparesReferences(
+                                                                classes, method)));
         long jarDigest = 0;
         boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {
@@ -75,7 +85,8 @@ public final class OperatorIdentifier {
                 closure.valueDigest,
                 jarDigest,
                 closure.isUnknown,
-                usesLibrary || closure.types.contains(Pipeline.class));
+                usesLibrary || closure.types.contains(Pipeline.class),
+                comparesReferences);
     }
 
     /**
@@ -125,6 +136,7 @@ public final class OperatorIdentifier {
         final Set<Class<?>> types = new HashSet<>();
         final Set<Field> fields = new HashSet<>();
         final Set<String> usedClassNames = new HashSet<>();
+        final Set<MemberName> methods = new HashSet<>();
         final Scope scope;
         final Predicate<Field> isUsed;
         Reach reach = Reach.OWN_CODE;
@@ -155,6 +167,7 @@ public final class OperatorIdentifier {
 
         void addCode(Code code) {
             codeDigest += code.digest();
+            methods.addAll(code.methods());
             reach = reach.includeReach(code.reach());
             usedClassNames.addAll(code.usedClassNames());
             for (MemberName name : code.staticFields()) {

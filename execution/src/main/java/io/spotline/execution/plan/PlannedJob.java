@@ -97,14 +97,13 @@ public final class PlannedJob implements LoadedJob {
             Set<String> unverifiedOperatorNames = Set.of();
             switch (context) {
                 case DefinitionContext.Local _ -> {}
-                case DefinitionContext.Client _ ->
-                        stageGraph
-                                .setCapturedState(
-                                        CapturedValues.digestState(
-                                                job.getClass(), graph.listOperatorFunctions()))
-                                // Last, because this initializes classes that a worker does not.
-                                .addAllStageIdentities(
-                                        identifier.identifyStages(job.getClass(), stages));
+                case DefinitionContext.Client _ -> {
+                    stageGraph.setCapturedState(
+                            CapturedValues.digestState(
+                                    job.getClass(), graph.listOperatorFunctions()));
+                    // Last, because this initializes classes that a worker does not.
+                    identifier.identifyStages(job.getClass(), stages, stageGraph);
+                }
                 case DefinitionContext.Worker(JobStart start) -> {
                     try {
                         checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
@@ -116,6 +115,8 @@ public final class PlannedJob implements LoadedJob {
                     } catch (IllegalArgumentException difference) {
                         throw new DefinitionMismatchException(difference);
                     }
+                    stageGraph.putAllReferenceComparingOperators(
+                            start.getGraph().getReferenceComparingOperatorsMap());
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
                 }
             }
@@ -176,6 +177,9 @@ public final class PlannedJob implements LoadedJob {
                                 context ->
                                         stage.runTask(
                                                 context,
+                                                stageGraph
+                                                        .getReferenceComparingOperatorsMap()
+                                                        .get(task.getKey().getStageIndex()),
                                                 digests == null
                                                         ? UnaryOperator.identity()
                                                         : digests::interceptOutput))

@@ -44,12 +44,29 @@ record PlannedStage(
     }
 
     /**
+     * Returns whether the operator {@code name}, one of {@code content}, can receive the records of
+     * pieces.
+     */
+    boolean isBehindCut(String name) {
+        return division != null
+                && (name.equals(output.name())
+                        || !stage.getOperatorNamesList().contains(name)
+                        || operators.stream()
+                                .skip(division.cutIndex())
+                                .anyMatch(step -> step.name().equals(name)));
+    }
+
+    /**
      * Runs one attempt.
      *
+     * @param referenceComparingOperator the name of one behind the cut, if the stage has any
      * @param interceptOutput receives the consumer of each step's records, from the last operator's
      *     to the reader's, and returns the consumer to use
      */
-    void runTask(TaskContext task, UnaryOperator<Operator<Object>> interceptOutput) {
+    void runTask(
+            TaskContext task,
+            @Nullable String referenceComparingOperator,
+            UnaryOperator<Operator<Object>> interceptOutput) {
         RangeEnvironment range = task.getEnvironment().getRangeEnvironment();
         long runStep = task.getTask().getLayout().getRunStep();
         // A combiner's steps apply to an attempt that cannot be divided too.
@@ -73,6 +90,11 @@ record PlannedStage(
                         chain.readRecords();
                     } else if (runStep > 0) {
                         writeRuns(chain, range);
+                    } else if (referenceComparingOperator != null
+                            && !Positions.isHead(task.getTask())) {
+                        throw task.recordIndivisibility(
+                                "the operator \"%s\" compares references, and a piece holds copies of its records"
+                                        .formatted(referenceComparingOperator));
                     } else {
                         runRange(chain, range, division);
                     }

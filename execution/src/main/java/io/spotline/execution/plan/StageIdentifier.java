@@ -5,8 +5,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.capture.OperatorIdentifier;
 import io.spotline.execution.capture.OperatorIdentity;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,8 +17,11 @@ import java.util.TreeMap;
 final class StageIdentifier {
     private final Map<Object, Object> initialProperties = Map.copyOf(System.getProperties());
 
-    /** Call right after {@code Job.define}, on an instance that was created before it. */
-    List<StageIdentity> identifyStages(Class<?> jobClass, List<PlannedStage> stages) {
+    /**
+     * Adds the identities to {@code graph}, and the operators that compare references. Call right
+     * after {@code Job.define}, on an instance that was created before it.
+     */
+    void identifyStages(Class<?> jobClass, List<PlannedStage> stages, StageGraph.Builder graph) {
         String settings = describeJvmSettings();
         OperatorIdentifier identifier =
                 new OperatorIdentifier(
@@ -26,7 +29,7 @@ final class StageIdentifier {
                         stages.stream()
                                 .flatMap(stage -> stage.content().operators.stream())
                                 .toList());
-        List<StageIdentity> result = new ArrayList<>();
+
         for (PlannedStage stage : stages) {
             StageContent content = stage.content();
             StageIdentity.Builder identity =
@@ -45,6 +48,11 @@ final class StageIdentifier {
                 jarHash.putLong(operatorIdentity.jarDigest());
                 codeHash.putLong(operatorIdentity.codeDigest());
                 valueHash.putLong(operatorIdentity.valueDigest());
+                if (operatorIdentity.comparesReferences()
+                        && stage.isBehindCut(operator.operatorName())) {
+                    graph.putReferenceComparingOperators(
+                            graph.getStageIdentitiesCount(), operator.operatorName());
+                }
                 if (operatorIdentity.isUnknown()) {
                     identity.setUnknownOperatorName(operator.operatorName());
                 }
@@ -52,14 +60,13 @@ final class StageIdentifier {
                     identity.setOpaqueOperatorName(operator.operatorName());
                 }
             }
-            result.add(
+            graph.addStageIdentities(
                     identity.setPlanDigest(planHash.getAsLong())
                             .setJarDigest(jarHash.getAsLong())
                             .setCodeDigest(codeHash.getAsLong())
                             .setValueDigest(valueHash.getAsLong())
                             .build());
         }
-        return result;
     }
 
     private String describeJvmSettings() {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Job;
 import io.spotline.api.PartitionProcessor;
+import io.spotline.execution.JobJars;
 import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
 import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.protocol.message.FailureKind;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +21,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -105,14 +111,26 @@ class PieceCodecTest {
                 "can be cast");
     }
 
-    @Test
-    @ExpectedToFail("Decoding creates new objects; see journal/bugs/list-class-behind-cut.md")
-    @SuppressWarnings("ReferenceEquality")
-    void keepsTheIdentityOfARecord() throws Exception {
-        Tags sentinel = new Tags(List.of("a"));
-        Job job = createJob(Tags.class, _ -> sentinel, row -> String.valueOf(row == sentinel));
+    @ParameterizedTest
+    @ValueSource(strings = {"operator", "map"})
+    void keepsTheIdentityOfARecord(String comparison, @TempDir Path directory) throws Exception {
+        try (LoadedJob job = loadIdentityJob(comparison, directory)) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("rows"))
+                    .containsOnly("true");
+            assertIndivisible(() -> runDivided(job), "compares references");
+        }
+    }
 
-        assertThat(runDivided(job)).containsOnly("true");
+    @Test
+    void dividesAFunctionThatComparesEnums(@TempDir Path directory) throws Exception {
+        assertThat(runDivided(loadIdentityJob("enum", directory))).containsOnly("true");
+    }
+
+    private static LoadedJob loadIdentityJob(String comparison, Path directory) throws Exception {
+        Path jar = JobJars.createJar(directory, IdentityJob.class);
+        return JobLoader.loadSubmittedJob(
+                jar,
+                JobJars.createJobStart(jar, IdentityJob.class, Map.of("comparison", comparison)));
     }
 
     @Test
@@ -144,8 +162,11 @@ class PieceCodecTest {
     }
 
     private static List<String> runDivided(Job job) throws Exception {
-        try (RandomlyDividedJob divided =
-                new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
+        return runDivided(JobLoader.loadJob(job, Map.of()));
+    }
+
+    private static List<String> runDivided(LoadedJob job) throws Exception {
+        try (RandomlyDividedJob divided = new RandomlyDividedJob(job, 1)) {
             List<String> lines = TestJobs.runJob(divided, TestJobs.LARGE_BUDGET).getLines("rows");
             assertThat(divided.getPieceCount()).isPositive();
             return lines;
@@ -153,7 +174,11 @@ class PieceCodecTest {
     }
 
     private static void assertIndivisible(Job job, String expectedReason) {
-        assertThatThrownBy(() -> runDivided(job))
+        assertIndivisible(() -> runDivided(job), expectedReason);
+    }
+
+    private static void assertIndivisible(ThrowingCallable run, String expectedReason) {
+        assertThatThrownBy(run)
                 .hasMessageContaining(expectedReason)
                 .isInstanceOfSatisfying(
                         TaskFailedException.class,

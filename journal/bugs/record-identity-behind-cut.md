@@ -1,0 +1,10 @@
+# A function that compares records with `==` gives another result in a divided task
+
+- Found by: a review (by a model) of the journal.
+- Symptom: `row == sentinel` was true for the head's records, and false for those of pieces.
+- Cause: A piece is decoded to new objects, possibly in another JVM.
+- Fix: The client searches the job's own code behind each cut for `IdentityHashMap` and for reference comparisons, except those of enums and
+  classes and the fast path of `equals`. The first attempt that would write a piece of such a stage reports it as indivisible. Runs are unaffected.
+- Cost: Those stages run undivided, also if the comparison is harmless.
+- Limit: A comparison inside the JDK or a library, such as `equals` of an array, is not found. The determinism rules forbid it.
+- Test: `PieceCodecTest.keepsTheIdentityOfARecord`, `dividesAFunctionThatComparesEnums`
