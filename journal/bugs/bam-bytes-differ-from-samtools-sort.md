@@ -3,6 +3,8 @@
 - Found by: an independent tester (a model) of formats.
 - Symptom: A repeated `@CO` line was dropped, `@SQ` lines moved before `@RG`, and 32-bit tags of `samtools fixmate -m` became narrower.
 - Cause: Headers were sets of lines by type, and a `SamRecord` has the text of its tags, without widths.
-- Fix: Repeated comments stay. **Line order and tag widths remain open**; all values are equal. Widths would need a new component of `SamRecord`, which changes its constructor and its saved stages.
+- Fix: Repeated comments stay, and so do the lines before the first `@SQ`. A job of an earlier release keeps its order.
+- Tag widths cannot be kept: The output is a function of `SamRecord`s, and files that differ only in widths give equal records. Widths in `tags` would
+  make it invalid SAM text. A new component would break record patterns, and add a column to each TSV and Parquet output of `SamRecord`. All values are equal.
 - Cost: None.
-- Test: `ExactRecordsTest.keepsRepeatedComment`; `keepsOrderOfHeaderLines` is expected to fail
+- Test: `ExactRecordsTest.keepsRepeatedComment`, `keepsOrderOfHeaderLines`

@@ -38,7 +38,6 @@ import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -217,7 +216,6 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail("SamHeader moves contigs before read groups, unlike samtools sort")
     void keepsOrderOfHeaderLines() throws Exception {
         String header = "@RG\tID:1\n" + CONTIG;
         assertThat(readGzip(writeBam(header + READ))).contains(header);

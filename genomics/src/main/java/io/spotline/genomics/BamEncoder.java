@@ -35,7 +35,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
 
     BamEncoder(SamHeader header, boolean usesLegacyRules) {
         codesByBase = usesLegacyRules ? LEGACY_CODES_BY_BASE : CODES_BY_BASE;
-        this.header = header;
+        this.header = usesLegacyRules ? header.moveContigsFirst() : header;
         tags = new BamTagEncoder(buffer, header.getReadGroupIds());
     }
 

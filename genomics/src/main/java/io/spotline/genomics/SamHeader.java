@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,17 +25,23 @@ public final class SamHeader {
     private final List<SamHeaderLine> contigLines;
     private final ContigDictionary dictionary;
     private final List<SamHeaderLine> otherLines;
+
+    /** Those of {@code otherLines} at a lower index precede the contigs. */
+    private final int leadingLineCount;
+
     private final Set<String> readGroupIds;
 
     private SamHeader(
             SamHeaderLine versionLine,
             List<SamHeaderLine> contigLines,
             ContigDictionary dictionary,
-            List<SamHeaderLine> otherLines) {
+            List<SamHeaderLine> otherLines,
+            int leadingLineCount) {
         this.versionLine = versionLine;
         this.contigLines = contigLines;
         this.dictionary = dictionary;
         this.otherLines = otherLines;
+        this.leadingLineCount = leadingLineCount;
         readGroupIds = collectIds(otherLines, "RG");
     }
 
@@ -87,13 +94,19 @@ public final class SamHeader {
                         .orElse(DEFAULT_VERSION_LINE),
                 contigLines,
                 new ContigDictionary(contigLines.stream().map(SamHeader::parseContig).toList()),
-                removeRepeatedDefinitions(
-                        lines.stream().filter(line -> !line.hasType("HD") && !line.hasType("SQ"))));
+                selectOtherLines(lines.stream()),
+                contigLines.isEmpty()
+                        ? 0
+                        : selectOtherLines(lines.stream().takeWhile(line -> !line.hasType("SQ")))
+                                .size());
     }
 
-    private static List<SamHeaderLine> removeRepeatedDefinitions(Stream<SamHeaderLine> lines) {
+    /** Omits {@code @HD}, {@code @SQ} and repeated definitions. */
+    private static List<SamHeaderLine> selectOtherLines(Stream<SamHeaderLine> lines) {
         Set<SamHeaderLine> definitions = new HashSet<>();
-        return lines.filter(line -> line.hasType("CO") || definitions.add(line)).toList();
+        return lines.filter(line -> !line.hasType("HD") && !line.hasType("SQ"))
+                .filter(line -> line.hasType("CO") || definitions.add(line))
+                .toList();
     }
 
     /** Returns this header with one more line, such as {@code "@RG\tID:a\tSM:b\tPL:ILLUMINA"}. */
@@ -103,13 +116,13 @@ public final class SamHeader {
             return parseLines(Stream.concat(getLines().stream(), Stream.of(text)).toList());
         }
         return line.hasType("HD")
-                ? new SamHeader(line, contigLines, dictionary, otherLines)
+                ? new SamHeader(line, contigLines, dictionary, otherLines, leadingLineCount)
                 : new SamHeader(
                         versionLine,
                         contigLines,
                         dictionary,
-                        removeRepeatedDefinitions(
-                                Stream.concat(otherLines.stream(), Stream.of(line))));
+                        selectOtherLines(Stream.concat(otherLines.stream(), Stream.of(line))),
+                        leadingLineCount);
     }
 
     public SamHeader addReadGroup(String id, String sample) {
@@ -122,16 +135,14 @@ public final class SamHeader {
 
     /** Returns this header without the read groups of other samples. */
     public SamHeader selectSample(String sample) {
+        Predicate<SamHeaderLine> isKept =
+                line -> !line.hasType("RG") || line.findValue("SM").equals(Optional.of(sample));
         return new SamHeader(
                 versionLine,
                 contigLines,
                 dictionary,
-                otherLines.stream()
-                        .filter(
-                                line ->
-                                        !line.hasType("RG")
-                                                || line.findValue("SM").equals(Optional.of(sample)))
-                        .toList());
+                otherLines.stream().filter(isKept).toList(),
+                (int) otherLines.stream().limit(leadingLineCount).filter(isKept).count());
     }
 
     public List<Contig> getContigs() {
@@ -151,7 +162,11 @@ public final class SamHeader {
     }
 
     public List<String> getLines() {
-        return Stream.of(List.of(versionLine), contigLines, otherLines)
+        return Stream.of(
+                        List.of(versionLine),
+                        otherLines.subList(0, leadingLineCount),
+                        contigLines,
+                        otherLines.subList(leadingLineCount, otherLines.size()))
                 .flatMap(List::stream)
                 .map(SamHeaderLine::text)
                 .toList();
@@ -168,6 +183,14 @@ public final class SamHeader {
 
     Set<String> getReadGroupIds() {
         return readGroupIds;
+    }
+
+    int getLeadingLineCount() {
+        return leadingLineCount;
+    }
+
+    SamHeader moveContigsFirst() {
+        return new SamHeader(versionLine, contigLines, dictionary, otherLines, 0);
     }
 
     SamHeader markSorted() {

@@ -31,6 +31,8 @@ final class SamHeaderMerger {
     private final Set<Occurrence> otherLines = new LinkedHashSet<>();
     private final Set<List<String>> knownContigLines = new HashSet<>();
     private @Nullable SamHeaderLine versionLine;
+    // The first header decides how many of otherLines precede the contigs.
+    private int leadingLineCount;
 
     SamHeaderMerger(boolean renamesReadGroups) {
         this.renamesReadGroups = renamesReadGroups;
@@ -59,6 +61,9 @@ final class SamHeaderMerger {
     /** Returns the tags, such as {@code RG:Z:id}, that the source's records must replace. */
     Map<String, String> addHeader(String source, SamHeader header) {
         List<SamHeaderLine> lines = header.getLines().stream().map(SamHeaderLine::new).toList();
+        if (versionLine == null) {
+            leadingLineCount = header.getLeadingLineCount();
+        }
         // The concatenation of sorted files is not sorted.
         versionLine = versionLine == null ? lines.getFirst() : versionLine.removeOrder();
         contigOrders.add(header.getContigs().stream().map(Contig::name).toList());
@@ -110,6 +115,7 @@ final class SamHeaderMerger {
         if (versionLine != null) {
             lines.add(versionLine.text());
         }
+        otherLines.stream().limit(leadingLineCount).forEach(line -> lines.add(line.text()));
         ContigDictionary.mergeOrders(contigOrders)
                 .forEach(
                         name ->
@@ -117,7 +123,7 @@ final class SamHeaderMerger {
                                         Objects.requireNonNull(contigsByName.get(name))
                                                 .line()
                                                 .text()));
-        otherLines.forEach(line -> lines.add(line.text()));
+        otherLines.stream().skip(leadingLineCount).forEach(line -> lines.add(line.text()));
         return SamHeader.parseLines(lines);
     }
 
