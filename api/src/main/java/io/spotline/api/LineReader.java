@@ -182,6 +182,29 @@ public final class LineReader implements Closeable {
      * @param skippedLineCount 0 for the next line
      */
     public int peekFirstByte(int skippedLineCount) throws IOException {
+        int distance = findLineDistance(skippedLineCount);
+        return distance < 0 ? -1 : Byte.toUnsignedInt(buffer[position + distance]);
+    }
+
+    /**
+     * Like {@link #peekFirstByte}, but returns a copy of the line without its terminator and
+     * trailing spaces. The copy is empty at the end of the file.
+     */
+    public byte[] peekStrippedLine(int skippedLineCount) throws IOException {
+        int distance = findLineDistance(skippedLineCount);
+        if (distance < 0) {
+            return new byte[0];
+        }
+        int end = bufferLine(distance);
+        int start = position + distance;
+        while (end > start && (buffer[end - 1] == ' ' || buffer[end - 1] == '\r')) {
+            end--;
+        }
+        return Arrays.copyOfRange(buffer, start, end);
+    }
+
+    /** Returns the distance from {@code position} to a later line, or -1 if the file ends first. */
+    private int findLineDistance(int skippedLineCount) throws IOException {
         int distance = 0;
         for (int lineIndex = 0; lineIndex < skippedLineCount; lineIndex++) {
             int end = bufferLine(distance);
@@ -190,9 +213,7 @@ public final class LineReader implements Closeable {
             }
             distance = end + 1 - position;
         }
-        return position + distance < limit || fillBuffer()
-                ? Byte.toUnsignedInt(buffer[position + distance])
-                : -1;
+        return position + distance < limit || fillBuffer() ? distance : -1;
     }
 
     /** Returns the array that holds the current line, which is valid until the next read. */

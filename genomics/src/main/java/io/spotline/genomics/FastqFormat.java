@@ -8,9 +8,8 @@ import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 
 /**
- * FASTQ. A split can be found reliably only among four-line records, so one task reads a file that
- * has wrapped lines in its first 64 KiB. A later first wrapped record is rejected in a file that is
- * split; read that with {@link #createUnsplitFormat}.
+ * FASTQ. A split starts at its first four-line record, and the previous split reads up to that
+ * record. One task reads a file that has wrapped lines in its first 64 KiB.
  */
 public final class FastqFormat implements InputFormat<FastqRecord> {
     private static final int PROBE_BYTES = 64 << 10;
@@ -72,72 +71,29 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
     private static void readRange(FileSplit split, FileSplit range, Emitter<FastqRecord> output)
             throws IOException {
         try (LineReader lines = LineReader.open(range)) {
-            if (!range.isFirst() && !skipToTitle(lines)) {
-                return;
-            }
-            FastqParser parser = new FastqParser(lines, range);
-            if (split.allowsBadRecords()) {
-                readWithRejects(split, lines, parser, output);
-            } else {
-                while (lines.readNonBlankLine()) {
-                    output.emit(parser.parseRecord());
-                }
-            }
-            // The next record's split skips whatever does not look like a four-line record.
-            // Validating that record here proves that nothing is skipped.
-            while (!(split.allowsBadRecords() && precedesFourLines(lines))
-                    && lines.readContinuationLine()) {
-                if (!lines.isBlank()) {
-                    parser.parseRecord();
+            while (!range.isFirst() && !FastqBoundaries.precedesBoundary(lines, range)) {
+                if (!lines.readLine()) {
                     return;
                 }
             }
-        }
-    }
-
-    /**
-     * Only a bad record with four lines is rejected, because any other leaves the next title
-     * uncertain.
-     */
-    private static void readWithRejects(
-            FileSplit split, LineReader lines, FastqParser parser, Emitter<FastqRecord> output)
-            throws IOException {
-        for (boolean hasFourLines = precedesFourLines(lines);
-                lines.readLine();
-                hasFourLines = precedesFourLines(lines)) {
-            FastqRecord record =
-                    hasFourLines
-                            ? parser.parseOrRejectFourLines(split)
-                            : lines.isBlank() ? null : parser.parseRecord();
-            if (record != null) {
-                output.emit(record);
+            FastqParser parser = new FastqParser(lines, range);
+            boolean allowsBadRecords = split.allowsBadRecords();
+            while (true) {
+                // Any bad record but one of four lines leaves the next title uncertain.
+                boolean canReject = allowsBadRecords && FastqBoundaries.precedesFourLines(lines);
+                if (!lines.readLine()
+                        && (FastqBoundaries.precedesBoundary(lines, range)
+                                || !lines.readContinuationLine())) {
+                    return;
+                }
+                FastqRecord record =
+                        canReject
+                                ? parser.parseOrRejectFourLines(split)
+                                : lines.isBlank() ? null : parser.parseRecord();
+                if (record != null) {
+                    output.emit(record);
+                }
             }
         }
-    }
-
-    /**
-     * Returns whether the next lines are a title, bases, a '+' line and qualities, by their first
-     * bytes.
-     */
-    private static boolean precedesFourLines(LineReader lines) throws IOException {
-        if (lines.peekFirstByte(0) != '@'
-                || lines.peekFirstByte(1) == '+'
-                || lines.peekFirstByte(2) != '+'
-                || lines.peekFirstByte(3) < 0) {
-            return false;
-        }
-        int nextByte = lines.peekFirstByte(4);
-        return nextByte == '@' || nextByte <= ' ';
-    }
-
-    /** Skips to the first title; returns false if the split ends first. */
-    private static boolean skipToTitle(LineReader lines) throws IOException {
-        // A quality line can start with '@', but two lines after it are bases, never '+'.
-        while (lines.peekFirstByte(0) != '@' || lines.peekFirstByte(2) != '+') {
-            if (!lines.readLine()) {
-                return false;
-            }
-        }
-        return true;
     }
 }

@@ -21,6 +21,7 @@ final class FastqParser {
 
     private final LineReader lines;
     private final boolean isFirstSplit;
+    private final boolean isWholeFile;
     private final boolean allowsWrappedLines;
     private long recordNumber;
     private boolean hasWrappedRecord;
@@ -32,7 +33,8 @@ final class FastqParser {
     FastqParser(LineReader lines, FileSplit split) {
         this.lines = lines;
         this.isFirstSplit = split.isFirst();
-        this.allowsWrappedLines = split.isWholeFile();
+        this.isWholeFile = split.isWholeFile();
+        this.allowsWrappedLines = isWholeFile || !split.usesLegacyRules();
     }
 
     /** Returns whether a record so far has had more than four lines. */
@@ -105,8 +107,7 @@ final class FastqParser {
         }
         hasWrappedRecord |= isWrapped;
         if (isWrapped && !allowsWrappedLines) {
-            throw createException(
-                    "a file with wrapped lines after four-line records cannot be split; read it with FastqFormat.createUnsplitFormat()");
+            throw createSplitException("wrapped lines after four-line records");
         }
         return new FastqRecord(title, bases, qualities);
     }
@@ -135,14 +136,23 @@ final class FastqParser {
         String mismatch = "found " + firstLine.length + " qualities for " + baseCount + " bases";
         ByteArrayOutputStream qualities = new ByteArrayOutputStream();
         qualities.writeBytes(firstLine);
+        byte[] line = firstLine;
         while (qualities.size() < baseCount) {
+            if (!isWholeFile
+                    && rawLines == null
+                    && line.length > 0
+                    && line[0] == '@'
+                    && FastqBoundaries.completesRecord(lines, line, 0)) {
+                throw createSplitException("wrapped qualities that are themselves a valid record");
+            }
             if (rawLines != null
-                    || lines.getLength() == 0
+                    || line.length == 0
                     || !lines.readContinuationLine()
                     || findInvalidQuality() < lines.getEnd()) {
                 throw createException(mismatch);
             }
-            qualities.writeBytes(copyLine());
+            line = copyLine();
+            qualities.writeBytes(line);
         }
         if (qualities.size() > baseCount) {
             throw createException(mismatch);
@@ -193,6 +203,13 @@ final class FastqParser {
         if (rawLines != null) {
             rawLines.add(copyLine());
         }
+    }
+
+    private MalformedRecordException createSplitException(String content) {
+        return createException(
+                "a file with "
+                        + content
+                        + " cannot be split; read it with FastqFormat.createUnsplitFormat()");
     }
 
     private MalformedRecordException createException(String cause) {

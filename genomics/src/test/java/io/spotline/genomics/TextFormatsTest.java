@@ -147,8 +147,28 @@ class TextFormatsTest {
                     .extracting(record -> new String(record.qualities(), UTF_8))
                     .containsExactly("II", "@I+I", "II", "@I+I", "II", "@I+I");
         }
-        String lateText = "@a\nAC\n+\nII\n".repeat(20_000) + text;
-        assertThatThrownBy(() -> InMemorySplit.readRecords(new FastqFormat(), lateText, 100_000))
+    }
+
+    @Test
+    void readsFastqThatIsFirstWrappedAfter64KiB() throws IOException {
+        String prefix = "@a\n%s\n+\n%s\n".formatted("A".repeat(40_000), "I".repeat(40_000));
+        String wrapped = "@b\nAC\nGT\nAC\nGT\n+\n@I\nII\n+F\nII\n".repeat(9);
+        String text = prefix + (wrapped + "@c\nAC\n+\n@I\n").repeat(9) + wrapped;
+        List<byte[]> expected =
+                InMemorySplit.readRecords(new FastqFormat(), text, WHOLE_FILE).stream()
+                        .map(FastqRecord::qualities)
+                        .toList();
+        for (int splitBytes = 200; splitBytes < 220; splitBytes++) {
+            assertThat(InMemorySplit.readRecords(new FastqFormat(), text, splitBytes))
+                    .extracting(FastqRecord::qualities)
+                    .containsExactlyElementsOf(expected);
+        }
+    }
+
+    @Test
+    void refusesToSplitWrappedQualitiesThatFormARecord() {
+        String text = "@a\nAC\n+\nII\n".repeat(20_000) + "@b\nACGTACGT\n+\n@I\nII\n+I\nII\n";
+        assertThatThrownBy(() -> InMemorySplit.readRecords(new FastqFormat(), text, 100_000))
                 .hasMessageContaining("createUnsplitFormat");
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.spotline.api.FileSplit;
+import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 import java.util.regex.Pattern;
@@ -19,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Text without a closing quote refutes neither hypothesis. {@link #MIN_PRESUMED_BYTES} of it are
  * presumed to be rows, and the split that owns a field that defeats this presumption rejects it.
+ * Nothing is presumed in a file that has an embedded table among its first rows.
  */
 final class CsvBoundaries {
     static final int MIN_PRESUMED_BYTES = 128 << 10;
 
+    private static final int SAMPLE_BYTES = 64 << 10;
+    private static final int MIN_EMBEDDED_TABLE_BYTES = 1 << 10;
     // Workers prefetch this much before a split.
     private static final long FIRST_WINDOW_BYTES = 16 << 10;
     private static final int WINDOW_GROWTH_FACTOR = 12;
@@ -43,7 +48,12 @@ final class CsvBoundaries {
 
     /** Requires that {@code split} is not the first, and has a line feed. */
     static boolean startsInQuotes(ObjectSplit split, CsvLayout layout) throws IOException {
-        for (long windowBytes = FIRST_WINDOW_BYTES; ; windowBytes *= WINDOW_GROWTH_FACTOR) {
+        for (long windowBytes = FIRST_WINDOW_BYTES;
+                ;
+                windowBytes =
+                        Math.min(
+                                windowBytes * WINDOW_GROWTH_FACTOR,
+                                windowBytes + LineReader.MAX_LINE_BYTES)) {
             ObjectSplit window = split.getPrecedingSplit(windowBytes);
             Probe outside = probeWindow(window, layout, false);
             if (outside == null) {
@@ -62,9 +72,31 @@ final class CsvBoundaries {
                 return inside.endsInQuotes();
             } else if (inside.error() != null
                     || inside.endsInQuotes() == outside.endsInQuotes()
-                    || (inside.staysInFirstField() && outside.byteCount() >= MIN_PRESUMED_BYTES)) {
+                    || (inside.staysInFirstField()
+                            && excludesOneField(split, layout, outside.byteCount()))) {
                 return outside.endsInQuotes();
             }
+        }
+    }
+
+    /** Returns whether {@code byteCount} bytes of valid rows count as too many for one field. */
+    private static boolean excludesOneField(FileSplit split, CsvLayout layout, long byteCount)
+            throws IOException {
+        return byteCount >= LineReader.MAX_LINE_BYTES
+                || (byteCount >= MIN_PRESUMED_BYTES && !startsWithEmbeddedTable(split, layout));
+    }
+
+    private static boolean startsWithEmbeddedTable(FileSplit split, CsvLayout layout)
+            throws IOException {
+        try (CsvRows rows =
+                new CsvRows(split.getWholeFile(), layout.options(), /* isProbe= */ false)) {
+            rows.findFirstLine();
+            while (rows.getOffset() < SAMPLE_BYTES && rows.readRow()) {
+                if (hasEmbeddedTable(rows, layout, MIN_EMBEDDED_TABLE_BYTES)) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 
@@ -109,9 +141,22 @@ final class CsvBoundaries {
     }
 
     /** Throws if a later split could presume that lines inside the current row are rows. */
-    static void checkLongRow(CsvRows row, CsvLayout layout) {
-        if (row.getRowBytes() < MIN_PRESUMED_BYTES || !row.crossesSplitEnd()) {
-            return;
+    static void checkLongRow(FileSplit split, CsvRows row, CsvLayout layout) throws IOException {
+        if (row.crossesSplitEnd()
+                && hasEmbeddedTable(row, layout, MIN_PRESUMED_BYTES)
+                && !startsWithEmbeddedTable(split, layout)) {
+            throw row.createRowException(
+                    "a quoted value has over %d bytes of lines that resemble rows, so the file cannot be split; pass CsvOptions.DEFAULT.withoutSplitting()"
+                            .formatted(MIN_PRESUMED_BYTES));
+        }
+    }
+
+    /**
+     * Returns whether the row has {@code minBytes} of consecutive inner lines that resemble rows.
+     */
+    private static boolean hasEmbeddedTable(CsvRows row, CsvLayout layout, int minBytes) {
+        if (row.getRowBytes() < minBytes) {
+            return false;
         }
         String separator = new String(layout.options().separator().getBytes(UTF_8), ISO_8859_1);
         String[] lines = row.copyRawRow().split("\n", -1);
@@ -123,12 +168,11 @@ final class CsvBoundaries {
             boolean resemblesRows =
                     lines[index].lines().allMatch(line -> resemblesRow(line, separator, layout));
             runBytes = resemblesRows ? runBytes + lines[index].length() + 1 : 0;
-            if (runBytes >= MIN_PRESUMED_BYTES) {
-                throw row.createRowException(
-                        "a quoted value has over %d bytes of lines that resemble rows, so the file cannot be split; pass CsvOptions.DEFAULT.withoutSplitting()"
-                                .formatted(MIN_PRESUMED_BYTES));
+            if (runBytes >= minBytes) {
+                return true;
             }
         }
+        return false;
     }
 
     /** Accepts at least every line that a probe accepts. */

@@ -71,7 +71,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
             }
             if (split.isFirst()) {
                 if (options.hasHeader() && rows.readRow()) {
-                    CsvBoundaries.checkLongRow(rows, header.layout());
+                    CsvBoundaries.checkLongRow(split, rows, header.layout());
                 }
             } else if (CsvBoundaries.startsInQuotes((ObjectSplit) split, header.layout())) {
                 skipContinuedRows(rows);
@@ -178,7 +178,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 rejectRepeatedSection(rows, options.section().orElseThrow());
                 return;
             }
-            CsvBoundaries.checkLongRow(rows, layout);
+            CsvBoundaries.checkLongRow(split, rows, layout);
             if (layout.skipsRow(rows)) {
                 continue;
             }

@@ -113,17 +113,24 @@ class CsvSplitsTest {
     }
 
     @Test
-    void refusesToSplitLongValueThatResemblesRows() throws IOException {
+    void refusesToSplitLateLongValueThatResemblesRows() throws IOException {
         String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
-        InMemoryObject object = new InMemoryObject("a,b\nx,\"" + table + "3,4\"\n");
+        InMemoryObject object =
+                new InMemoryObject("a,b\n".repeat(20_000) + "x,\"" + table + "3,4\"\n");
 
         assertThatThrownBy(() -> object.readRecords(FORMAT, 50_021))
                 .hasMessageContaining("withoutSplitting");
-        assertThat(object.readRecords(FORMAT)).hasSize(1);
+        assertThat(object.readRecords(FORMAT)).hasSize(20_000);
     }
 
     @Test
     @ExpectedToFail("A split cannot tell 128 KiB of quoted lines from rows")
+    void splitsLateLongValueThatResemblesRows() throws IOException {
+        String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
+        assertSplitsMatchFastCsv("a,b\n".repeat(20_000) + "x,\"" + table + "3,4\"\n", 50_021);
+    }
+
+    @Test
     void splitsLongValueThatResemblesRows() throws IOException {
         String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
         assertSplitsMatchFastCsv("a,b\nx,\"" + table + "3,4\"\n", 50_021);
