@@ -96,7 +96,10 @@ public final class ClusterScheduler implements Scheduler {
             case SchedulerEvent.WorkerRegistered(Registration registration) ->
                     registerWorker(registration);
             case SchedulerEvent.ResultsDiscarded(Registration registration) ->
-                    components.accountant.addDiscardedResults(registration, jobsById);
+                    reconciler.countDiscardedResults(
+                            () ->
+                                    components.accountant.addDiscardedResults(
+                                            registration, jobsById));
             case SchedulerEvent.WorkerLost(long workerId) -> {
                 startLeading();
                 WorkerState worker = components.fleet.findWorker(workerId);
@@ -130,6 +133,7 @@ public final class ClusterScheduler implements Scheduler {
     private void startLeading() {
         if (!hasStarted) {
             hasStarted = true;
+            reconciler.startTakeover();
             components.ledger.startLog();
             components.expectedWorkers.inheritFleet(recordedFleet);
             long nowMicros = outbox.getNowMicros();
@@ -321,8 +325,7 @@ public final class ClusterScheduler implements Scheduler {
                             job.stages.get(record.getCheckpointReleased().getStageIndex()));
             case ACCOUNTING -> {
                 if (!hasStarted) {
-                    job.inheritAccounting(record.getAccounting(), record.getTimeMicros());
-                    job.writeOffs.importMicros(record.getWrittenOffMicrosByWorkerIdMap());
+                    reconciler.inheritAccounting(job, record);
                 }
             }
             case HISTORY -> {
@@ -405,11 +408,11 @@ public final class ClusterScheduler implements Scheduler {
         startLeading();
         if (grace != null && grace.isOver(nowMicros)) {
             grace.recordLosses(components.estimator, components.lifecycle, nowMicros);
+            reconciler.finishTakeover(grace.hasAbsentWorkers());
             grace = null;
             components.inventories.adoptCopies();
             components.shardAdoption.adoptShards(true);
             components.fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
-            jobsById.values().forEach(job -> job.recordLostCompute(nowMicros));
         }
         if (grace == null) {
             components.ledger.startObservation();
@@ -425,6 +428,8 @@ public final class ClusterScheduler implements Scheduler {
                 proposeFleet();
             }
             runPass();
+        } else {
+            reconciler.proposeProvisionalTimes(scaleInterval(HOUSEKEEPING_INTERVAL_MICROS));
         }
         return outbox.drainCommands();
     }

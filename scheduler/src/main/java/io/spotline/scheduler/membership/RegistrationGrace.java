@@ -77,6 +77,10 @@ public final class RegistrationGrace {
         awaitedWorkerIds.remove(workerId);
     }
 
+    public boolean hasAbsentWorkers() {
+        return !absentPoolsByWorkerId.isEmpty();
+    }
+
     public boolean isOver(long nowMicros) {
         // In the middle of a burst, workers that do not follow the others at once are probably
         // gone.

@@ -312,8 +312,11 @@ public final class JobRun {
         return reportedComputeSeconds;
     }
 
-    /** Counts as recomputed what an earlier leader has reported, but no worker holds any more. */
-    public void recordLostCompute(long nowMicros) {
+    /**
+     * Counts as recomputed what the known time lacks of the reported time and {@code minSeconds}.
+     */
+    public void recordLostCompute(double minSeconds, long nowMicros) {
+        reportedComputeSeconds = Math.max(reportedComputeSeconds, minSeconds);
         long micros =
                 (long)
                         (1e6

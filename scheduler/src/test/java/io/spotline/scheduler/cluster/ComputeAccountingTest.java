@@ -10,20 +10,22 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.SlotPeriods;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only task of a job's first stage has run for 20 s on worker 1. */
 class ComputeAccountingTest {
     private static final long SECOND_MICROS = 1_000_000;
 
-    private final ScriptedCluster cluster = new ScriptedCluster();
+    private ScriptedCluster cluster = new ScriptedCluster();
     private TaskSpec task = TaskSpec.getDefaultInstance();
 
     @BeforeEach
@@ -152,7 +154,6 @@ class ComputeAccountingTest {
     }
 
     @Test
-    @ExpectedToFail("A leader replicates no accounting while it awaits workers.")
     void countsAResultThatOnlyAShortLivedLeaderHasSeen() {
         cluster.addWorker(2, 1);
         cluster.commitsRecords = false;
@@ -165,6 +166,68 @@ class ComputeAccountingTest {
         cluster.advanceTime(2 * ScriptedCluster.GRACE_MICROS);
 
         assertTimes(30, 30);
+    }
+
+    /** Both workers have 20 s in the last accounting. Worker 2 dies, and worker 1 adds 10 s. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
+    void keepsTheTimeOfAWorkerThatDiesWithTheLeader(boolean hasTaskEnded, int leaderCount) {
+        startTwoTasksAndLoseLeader();
+        Registration.Builder registration =
+                hasTaskEnded ? describeEndedTask(30) : describeRunningTask(30);
+
+        for (int index = 0; index < leaderCount; index++) {
+            cluster.replaceLeader();
+            cluster.registerWorker(registration);
+        }
+        cluster.removeWorker(2);
+
+        assertTimes(50, 20);
+    }
+
+    @Test
+    void countsNoRecomputedTimeIfAllWorkersReturn() {
+        startTwoTasksAndLoseLeader();
+        TaskSpec otherTask = findTask(2);
+
+        cluster.replaceLeader();
+        cluster.registerWorker(describeEndedTask(30));
+        task = otherTask;
+        cluster.registerWorker(describeRunningTask(29));
+
+        assertTimes(59, 0);
+    }
+
+    private void startTwoTasksAndLoseLeader() {
+        cluster = new ScriptedCluster();
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        task = findTask(1);
+        List.copyOf(cluster.leases).forEach(cluster::startTask);
+        cluster.advanceTime(20 * SECOND_MICROS);
+        cluster.commitsRecords = false;
+        cluster.advanceTime(10 * SECOND_MICROS);
+        cluster.commitsRecords = true;
+    }
+
+    private TaskSpec findTask(long workerId) {
+        return cluster.leases.stream()
+                .filter(lease -> lease.workerId() == workerId)
+                .findFirst()
+                .orElseThrow()
+                .task();
+    }
+
+    private Registration.Builder describeEndedTask(long slotSeconds) {
+        return cluster.createRegistration(1, 1)
+                .addPartitions(createResult(slotSeconds))
+                .addSlotPeriods(
+                        SlotPeriods.newBuilder()
+                                .setJobId(task.getKey().getJobId())
+                                .addStageIndexes(0)
+                                .addSlotMicros(slotSeconds * SECOND_MICROS)
+                                .addAgeMicros(0));
     }
 
     @Test

@@ -401,6 +401,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
 
     private void finishComputing(Outcome<PartitionInfo> outcome, long slotMicros) {
         computeMicros = slotMicros;
+        job.getEndedAttempts().addSlotPeriod(spec.getKey(), slotMicros);
         if (outcome instanceof Outcome.Failed<PartitionInfo>(TaskFailedException failure)
                 && failure.getKind() == FailureKind.FAILURE_KIND_WORKER) {
             job.releaseSharedFetches();
