@@ -12,6 +12,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Submissions, cancellations and commits while the store is unreachable. */
 class StoreOutageTest extends SingleMemberFixture {
@@ -124,6 +125,51 @@ class StoreOutageTest extends SingleMemberFixture {
             assertThat(group.waitForJobEnd(group.submitJob(request)).getState())
                     .isEqualTo("completed");
         }
+    }
+
+    @Test
+    void keepsWallTimeWhileTheEndIsUnlogged() throws Exception {
+        String jobId = group.submitJob("output");
+        group.store.refusesConditionalWrites = true;
+        double loggedSeconds = group.getJob(jobId).getWallSeconds();
+        waitUntil(
+                "the wall time advances",
+                () -> group.getJob(jobId).getWallSeconds() > loggedSeconds);
+        double wallSeconds = group.getJob(jobId).getWallSeconds();
+
+        assertError(group.cancelJob(jobId), "store_unreachable", "decision log");
+
+        assertThat(group.getJob(jobId).getWallSeconds()).isGreaterThanOrEqualTo(wallSeconds);
+    }
+
+    @Test
+    @ExpectedToFail("A recovery could lower a billed time that is not in the decision log.")
+    void advancesBilledTime() throws Exception {
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.tasks.take();
+            group.store.isDown = true;
+            double startSeconds = group.getJob(jobId).getWallSeconds();
+
+            waitUntil(
+                    "the outage has lasted for 4 s",
+                    () -> group.getJob(jobId).getWallSeconds() > startSeconds + 4);
+
+            assertThat(group.getJob(jobId).getAccountedWallSeconds())
+                    .isGreaterThan(startSeconds + 2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Without the store, a leader cannot distinguish a fence from an outage.")
+    void reportsNoJobAfterAnUnnoticedFence() throws Exception {
+        String jobId = group.submitJob("output");
+        group.store.isDown = true;
+        waitUntil("the job stalls", () -> group.getJob(jobId).getStallReason().contains("store"));
+
+        Coordinator.recoverGroup(group.getStoreUri());
+
+        assertThat(group.callLeader("GET", "/v1/jobs/" + jobId).statusCode()).isEqualTo(503);
     }
 
     @Test

@@ -144,8 +144,14 @@ final class JobReporter {
         }
         double wallSeconds =
                 job.records().stream()
-                        .mapToDouble(
-                                retained -> retained.getRecord().getAccounting().getWallSeconds())
+                        .map(StateRecord::getRecord)
+                        // An end that is not logged yet has already replaced the accounting.
+                        .map(
+                                record ->
+                                        record.hasJobEnded()
+                                                ? record.getJobEnded()
+                                                : record.getAccounting())
+                        .mapToDouble(JobReport::getWallSeconds)
                         .reduce(accounting.getWallSeconds(), Math::max);
         // A new leader makes no accounting record while it awaits the workers.
         wallSeconds = Math.max(wallSeconds, report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
