@@ -10,10 +10,17 @@ Found by independent testers (models) of reports and of the request history, and
 | A rebuild that ended without a leader was missing. | A registration showed only its file. | It lists recent rebuilds and failures with their ages. The leader counts those after the last accounting. | `countsARebuildThatEndsWithoutALeaderOnce`, `EndedAttemptsTest` |
 | The times stood still while a publication was retried. | A job that was ending had no accounting. | It has until its end. | `replicatesTimesWhileTheOutputIsPublished` |
 | The wall time stood still during a store outage. | Replies showed only logged times. | It follows the leader's clock. The compute and billed times stay at their logged values, and `accounted_wall_seconds` gives their age. | `ComputeTimeTest.advancesWallTimeWhileANewLeaderAwaitsWorkers`, `WebPageIT` |
+| A worker's results were omitted if two leaders and then the worker died (checker seed 34). | A leader replicated nothing while it awaited workers. | After registrations it repeats the last accounting record, with a provisional compute time. | `countsAResultThatOnlyAShortLivedLeaderHasSeen` |
+| A worker that died with the leader lost replicated time too: 40 s instead of 50 s. Found by a developer (a model), by reading. | The new leader took the larger of the replicated time and the workers' time, so the survivors' later work replaced the lost worker's. | A registration lists when its latest attempts held their slots. The leader adds the time after the record, if a worker stays absent. | `keepsTheTimeOfAWorkerThatDiesWithTheLeader` |
+| The wall time fell by 1.2 s under one leader (checker seed 15116, after the fix of the wall time above). | An unlogged end had removed the accounting record, which left the leader's clock less 2 s. | The end's own wall time counts. | `StoreOutageTest.keepsWallTimeWhileTheEndIsUnlogged` |
+
+**Open: compute and billed times stand still in a store outage** (`StoreOutageTest.advancesBilledTime`). They cannot advance, never decrease and be true. Take two runs, in which
+all coordinators and workers lose their disks at the start of an outage, or at its end. Both leave the same store, so a recovered group reports the same times. If the second run
+had shown later times, the group would either lower them, or bill the first run for workers that no longer existed.
 
 A cumulative meter on each worker would be exact, but needs a replicated reading for each job and worker.
 
 The first fix of the wall time took it from the replicated accounting alone. The checker's seed 31 then saw it fall after a recovery, until the first accounting.
 
 **Cost:** the wall time can fall back if the group is recovered after a store outage by a coordinator whose clock is behind. Unlogged compute and billed times
-could fall after any such recovery, so they are still not shown. A registration grows by up to 256 attempts per job.
+could fall after any such recovery, so they are still not shown. A registration grows by up to 256 attempts and 256 slot periods per job.

@@ -6,3 +6,6 @@
 - **Fix:** The leader probes the decision log before it denies a job, returns a list without unfinished jobs, or deletes task logs. Unfinished jobs are still reported, as stalled by the store: refusing that would hide every outage from `status`. Such a report, and a list that contains one, can be stale in a fenced group.
 - **Cost:** Two store requests for those replies, and no list of only finished jobs during a store outage.
 - **Test:** `StoreOutageTest.deniesNoJobWhileAFenceCouldBeUnnoticed`. The garbage collection has no test.
+- **Open:** The stale `stalled` (`StoreOutageTest.reportsNoJobAfterAnUnnoticedFence`). A majority that reaches neither the store nor its successor receives the same messages in a fence as in
+  an outage, in which it must report `stalled`. So no reply is right in both. A notice from the successor would cover only a partial partition, and would send the cluster's token to addresses that it has
+  given up. The case needs a move to other addresses without stopping the old majority, which docs/coordinators.md requires.

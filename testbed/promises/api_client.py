@@ -14,13 +14,18 @@ from promises.history import Call, Json, Recorder
 
 TERMINAL_STATES = ("completed", "failed", "cancelled")
 TIMEOUT_SECONDS = 2.0
-REPORT_FIELDS = (
+LIST_FIELDS = (
     "job_id",
     "name",
     "state",
-    "stall_reason",
     "wall_seconds",
     "compute_seconds",
+    "billed_worker_seconds",
+)
+REPORT_FIELDS = (
+    *LIST_FIELDS,
+    "stall_reason",
+    "submitted_epoch_seconds",
     "saved_checkpoint_count",
     "restored_partition_count",
     "rebuilt_partition_count",
@@ -115,7 +120,7 @@ class ApiClient:
             call.reply = reply
         elif operation == "list":
             call.reports = [
-                {name: report[name] for name in ("job_id", "name", "state")}
+                {name: report[name] for name in LIST_FIELDS if name in report}
                 for report in reply.get("jobs", [])
             ]
         elif "job_id" in reply:

@@ -41,7 +41,6 @@ from promises.processes import list_live_processes
 from promises.submissions import choose_submission
 from promises.workload import CHANGED_INPUT_PATH, Workload, format_input_lines
 
-CLIENT_COUNT = 3
 SLOTS_PER_WORKER = 2
 STORE_PATH = "cluster/state"
 # The kernel stamps files with a clock that lags by up to one timer tick.
@@ -362,7 +361,8 @@ class Clients:
         """Run the clients during `inject_faults` and the fault-free period after it."""
         with ThreadPoolExecutor(16) as executor:
             futures = [
-                executor.submit(self.run_client, index) for index in range(CLIENT_COUNT)
+                executor.submit(self.run_client, index)
+                for index in range(self.configuration.client_count)
             ]
             futures += [
                 executor.submit(self.run_reader, address)

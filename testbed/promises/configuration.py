@@ -31,6 +31,7 @@ class JobGroup(NamedTuple):
 class Configuration:
     coordinator_count: int = 3
     worker_count: int = 4
+    client_count: int = 3
     large_job_kind: str = ""
     # The clients that submit only jobs of `large_job_kind`.
     large_job_clients: tuple[str, ...] = ()
@@ -59,6 +60,8 @@ class Configuration:
     misconfiguration: str = ""
     # Faults of `ExtendedFaults`. A repeated name is chosen more often.
     fault_names: tuple[str, ...] = ()
+    # One job at a time and one of `fault_names`, so the bounds on compute time have little slack.
+    has_long_tasks: bool = False
 
 
 # By the seed's thousands. All other seeds have the default configuration.
@@ -161,6 +164,19 @@ CONFIGURATIONS = {
         has_default_ports=True,
         fault_names=("half_fleet_and_leader_loss",) * 8,
     ),
+    18: Configuration(
+        worker_count=1,
+        client_count=1,
+        baseline_kinds=("long_tasks",),
+        has_default_ports=True,
+        has_long_tasks=True,
+        fault_names=(
+            "worker_timeouts",
+            "leaderless_rebuild",
+            "upload_delay",
+            "leaderless_worker_loss",
+        ),
+    ),
 }
 
 
@@ -184,6 +200,14 @@ def get_configuration(seed: int) -> Configuration:
             slow_job_kinds=tuple(
                 kind for kind in kinds if kind not in STATE_CHANGING_JOB_KINDS
             ),
+        )
+    if configuration.has_long_tasks:
+        name = configuration.fault_names[seed % len(configuration.fault_names)]
+        worker_count = 2 if name == "leaderless_worker_loss" else 1
+        return replace(configuration, worker_count=worker_count, fault_names=(name,))
+    if configuration.has_retention and seed % 1000 >= 500:
+        return replace(
+            configuration, fault_names=configuration.fault_names + ("clock_step",) * 4
         )
     if configuration.has_user_faults:
         misconfigurations = ("", "missing_program", "", "wrong_secret", "")

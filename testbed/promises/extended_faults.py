@@ -4,6 +4,7 @@ A seed samples from the methods of `ClusterFaults`, so a new one would change ev
 """
 
 import contextlib
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -28,6 +29,7 @@ EXPORT_STEPS = [
 ]
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
+TASK_START_TIMEOUT_SECONDS = 40
 # Below the 15 s after which the failures of the only remaining worker rightly fail a job.
 BROKEN_WORKER_SECONDS = 8
 # The longest exceeds the 75 s after which the check `stalls` rejects an idle running job.
@@ -132,6 +134,55 @@ class ExtendedFaults(ClusterFaults):
             time.sleep(self.generator.choice(REPLACEMENT_DELAYS_SECONDS))
             for worker in workers:
                 worker.start_process()
+
+    def wait_for_task_start(self, operator_pattern: str) -> None:
+        def count_starts() -> int:
+            return sum(
+                len(re.findall(rf" {operator_pattern} \d+ start ", path.read_text()))
+                for path in self.recorder.directory.glob("*.tasks")
+            )
+
+        start_count = count_starts()
+        wait_until(lambda: count_starts() > start_count, TASK_START_TIMEOUT_SECONDS)
+
+    def inject_worker_timeouts(self) -> None:
+        """Have the leader write off attempts that are almost complete, and adopt them again."""
+        with self.reserve_resources(*self.workers):
+            self.wait_for_task_start(r"probe-\w+")
+            self.sleep_randomly(3, 4)
+            with self.pause_nodes("worker_pause", self.workers):
+                self.sleep_randomly(4, 5)
+
+    def inject_leaderless_rebuild(self) -> None:
+        """Lose a completed stage, and then all coordinators until the leased rebuilds have ended."""
+        with self.reserve_resources(*self.workers, *self.coordinators):
+            self.wait_for_task_start("probe-shuffled")
+            with self.stop_nodes("worker_kill", self.workers):
+                for worker in self.workers:
+                    worker.erase_disk()
+            self.wait_for_task_start("probe-read")
+            with self.stop_nodes("coordinator_kill", self.coordinators):
+                self.sleep_randomly(10, 12)
+
+    def inject_leaderless_worker_loss(self) -> None:
+        """Lose all coordinators, and a worker in the middle of its tasks."""
+        with self.reserve_resources(*self.workers, *self.coordinators):
+            self.wait_for_task_start("probe-shuffled")
+            self.sleep_randomly(3, 4)
+            with (
+                self.stop_nodes("coordinator_kill", self.coordinators),
+                self.stop_nodes("worker_kill", self.workers[:1]),
+            ):
+                self.sleep_randomly(6, 8)
+
+    def inject_upload_delay(self) -> None:
+        """Hold the uploads of parts, whose attempts have left their slots to other tasks."""
+        with self.reserve_resources(self.store_node):
+            self.wait_for_task_start("probe-shuffled")
+            self.record_fault("upload_delay", [])
+            self.store.add_rule("PUT", PARTS, "HOLD_BEFORE", 0, ALL_REQUESTS)
+            self.sleep_randomly(22, 26)
+            self.clear_store_faults()
 
     def inject_multiple_empty_disks(self) -> None:
         """At least one member keeps its disk, so the group must repair itself."""

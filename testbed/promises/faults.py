@@ -399,7 +399,13 @@ class ClusterFaults(ProcessFaults):
                 )
             )
             with apply_partition(side, other_side):
-                self.sleep_randomly(1, 6)
+                seconds = self.generator.uniform(1, 6)
+                for nodes, peers in ((side, other_side), (other_side, side)):
+                    if name == "partition" and all(
+                        node in peers for node in self.coordinators
+                    ):
+                        self.record_fault("coordinators_unreachable", nodes, seconds)
+                time.sleep(seconds)
             self.record_fault("heal", [])
 
     def inject_clock_step(self) -> None:

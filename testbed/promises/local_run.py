@@ -36,16 +36,19 @@ def choose_fault_names(seed: int) -> list[str]:
     """Enable a few kinds of fault per run, so that each occurs often in that run."""
     if has_only_coordinator_kills(seed):
         return ["coordinator_kill"]
+    configuration = get_configuration(seed)
+    if configuration.has_long_tasks:
+        return list(configuration.fault_names)
     generator = random.Random(seed)
     names = generator.sample(list_fault_names(ClusterFaults), generator.randint(3, 6))
     names += generator.sample(
         ["worker_kill", "leader_step_fault", "network_partition"], 1
     )
-    configuration = get_configuration(seed)
     if "clock_step" in names and (
         configuration.has_directory_store or configuration.has_retention
     ):
-        # A coordinator's clock sets the time of a decision's file, and that of an expiry.
+        # A coordinator's clock sets the time of a decision's file. With retention, the
+        # configuration selects the clock steps.
         names.remove("clock_step")
     return [*names, *configuration.fault_names]
 

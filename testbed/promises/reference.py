@@ -281,6 +281,10 @@ def compare_unchanged_rows(outputs: Outputs) -> dict[str, bool]:
     return {"final": outputs["final"] == format_lines(generate_rows())}
 
 
+def compare_shuffled_rows(outputs: Outputs) -> dict[str, bool]:
+    return {"final": sorted(outputs["final"]) == sorted(format_lines(generate_rows()))}
+
+
 def compare_nan_bits(outputs: Outputs) -> dict[str, bool]:
     """The undivided run fixes the bits in the last field."""
     lines = [line.rsplit("\t", 1)[0] for line in outputs["final"]]
@@ -337,6 +341,7 @@ def find_wrong_outputs(kind: str, outputs: Outputs) -> list[str]:
         "nondeterministic": compare_nondeterministic,
         "large_objects": compare_large_objects,
         "wide": compare_wide,
+        "long_tasks": compare_shuffled_rows,
         "nan_bits": compare_nan_bits,
         "default_formats": compare_default_formats,
         "shuffle_groups": compare_shuffle_groups,

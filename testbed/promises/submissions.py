@@ -28,6 +28,10 @@ def choose_submission(
 ) -> Submission:
     """Further draws from `generator` would change the jobs of existing seeds."""
     configuration = get_configuration(seed)
+    if configuration.has_long_tasks:
+        return Submission(
+            key, "long_tasks", f"s3://output/{key}", "lineage", 1, 5000, time.time()
+        )
     kinds = ["ordered", "chain", "nondeterministic", "throwing", "skewed_join"]
     join_weight = 6 if seed >= FIRST_SKEWED_JOIN_SEED else 0
     kind = generator.choices(kinds, [6, 7, 3, 1, join_weight])[0]

@@ -47,7 +47,7 @@ class HistoryTestCase(unittest.TestCase):
     """The valid history: stage 0 is saved at 13, and the job commits at 16."""
 
     def setUp(self) -> None:
-        stages: list[Json] = [
+        self.stages: list[Json] = [
             {"operator_names": ["probe-read"]},
             {"operator_names": ["probe-final"], "inputs": [{}]},
         ]
@@ -72,7 +72,7 @@ class HistoryTestCase(unittest.TestCase):
                 0,
                 2,
                 {"chain": FILES},
-                defaultdict(lambda: stages),
+                defaultdict(lambda: self.stages),
             ),
             ProcessEvent("worker0-1", "start", 0),
             TaskEvent("job", "probe-read", 0, "start", 11, "worker0-1"),

@@ -2,7 +2,15 @@
 
 from collections.abc import Callable, Iterator
 
-from promises.checks import checkpoints, commits, jobs, reports, results, resumptions
+from promises.checks import (
+    checkpoints,
+    commits,
+    jobs,
+    reports,
+    results,
+    resumptions,
+    times,
+)
 from promises.checks.timeline import Timeline
 from promises.history import History
 
@@ -24,8 +32,8 @@ CHECKS: dict[str, Callable[[Timeline], Iterator[str]]] = {
     "failover": jobs.check_failover,
     "stalls": reports.check_stalls,
     "store_outages": reports.check_store_outages,
-    "accounting": reports.check_accounting,
-    "monotonic_times": reports.check_monotonic_times,
+    "accounting": times.check_accounting,
+    "monotonic_times": times.check_monotonic_times,
     "resumption": resumptions.check_resumption,
     "retention": resumptions.check_retention,
     "exports": results.check_exports,

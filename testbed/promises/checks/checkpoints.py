@@ -92,23 +92,27 @@ def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
         if not job or not record or record.earliest > request.start:
             yield f"{request.path} was read at {request.start:.3f}, before its checkpoint was saved"
             continue
-        is_repair = timeline.was_checkpoint_corrupted(job, stage)
-        if request.path not in list_object_paths(job, record) and not is_repair:
+        corrupted_paths = timeline.list_corrupted_paths(request.end)
+        # An object is TASK_INDEX-OBJECT_ID, and its replacement has the same task index.
+        is_replacement = any(
+            path.rsplit("-", 1)[0] == request.path.rsplit("-", 1)[0]
+            for path in corrupted_paths
+        )
+        if request.path not in list_object_paths(job, record) and not is_replacement:
             yield f"{job}: {request.path} was read, but its checkpoint does not list it"
         release_time = min(
             job.get_earliest_time("released", stage), job.get_earliest_time("ended")
         )
-        if request.status == 404 and request.end < release_time and not is_repair:
+        if (
+            request.status == 404
+            and request.end < release_time
+            and request.path not in corrupted_paths
+        ):
             yield f"{job}: {request.path} of a saved checkpoint was absent"
 
 
 def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
     """A saved checkpoint is deleted only when later ones cover it, or the job is decided."""
-    deletion_times: dict[str, float] = {}
-    for deletion in timeline.deletions:
-        deletion_times[deletion.path] = min(
-            deletion.end, deletion_times.get(deletion.path, math.inf)
-        )
     for job in timeline.jobs:
         for record in list_saved_records(job):
             stage = record.fields["stage"]
@@ -121,13 +125,10 @@ def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
                 job.get_earliest_time("ended"),
                 job.get_earliest_time("commit"),
             )
-            deletion_time = min(
-                deletion_times.get(path, math.inf)
-                for path in list_object_paths(job, record)
+            deletion_time = timeline.get_first_deletion_time(
+                set(list_object_paths(job, record))
             )
-            if deletion_time < allowed_time and not timeline.was_checkpoint_corrupted(
-                job, stage
-            ):
+            if deletion_time < allowed_time:
                 yield f"{job}: checkpoint stage={stage} was deleted at {deletion_time:.3f}, while it was needed"
 
 
@@ -202,7 +203,7 @@ def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
 
 def is_sample_input(job: Job, stage: int) -> bool:
     """docs/resume.md: a reused stage that is no output can have a sample, which needs its inputs."""
-    return any(
+    return job.find_record("reused", stage) is not None and any(
         job.find_record("reused", consumer) and job.list_consumers(consumer)
         for consumer in job.list_consumers(stage)
     )

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import DECISION_PREFIX, Job, Timeline
-from promises.history import Call
+from promises.history import Call, StoreRequest
 from promises.outputs import MANIFEST_NAME
 
 
@@ -61,6 +61,18 @@ def check_output_visibility(timeline: Timeline) -> Iterator[str]:
             yield f"{job}: the output changed after its publication"
 
 
+def can_be_late(timeline: Timeline, job: Job, write: StoreRequest) -> bool:
+    """Whether `write` arrived before the job's end, or the publication had a former leader."""
+    leader_epochs = {
+        decision.leader_epoch
+        for decision in timeline.decisions
+        for kind in ("commit", "ended")
+        if (record := job.find_record(kind))
+        and any(fields is record.fields for fields in decision.records)
+    }
+    return len(leader_epochs) > 1 or write.start < job.get_first_reply_time("completed")
+
+
 def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
     """The logged commit precedes the publication and lists its files, which then stay."""
     for job in timeline.jobs:
@@ -73,7 +85,9 @@ def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
         # docs/storage.md: a former leader's PUT can succeed after the manifest has moved.
         moves = timeline.list_moves(prefix + MANIFEST_NAME)
         write_count = sum(
-            all(write.end < move.time for move in moves) for write in manifest_writes
+            all(write.end < move.time for move in moves)
+            or not can_be_late(timeline, job, write)
+            for write in manifest_writes
         )
         if write_count > 1:
             yield f"{job}: the manifest was written {write_count} times"
@@ -120,14 +134,31 @@ def contains_output(outer: Job, inner: Job) -> bool:
     )
 
 
-def explains_refusal(other: Job, job: Job, call: Call) -> bool:
+def can_have_output_data(timeline: Timeline, job: Job, time: float) -> bool:
+    """Whether the output path of `job` can hold data at `time`. Only S3 has a request log."""
+    uri = job.submission.output_uri
+    if job.get_final_state() == "completed" or not uri.startswith("s3:"):
+        return True
+    prefix = uri.removeprefix("s3://") + "/"
+    remaining_paths = [
+        *(deletion.path for deletion in timeline.deletions if deletion.end > time),
+        *timeline.final_state.temporary_objects,
+    ]
+    return any(
+        path.startswith(prefix) for path in remaining_paths
+    ) or timeline.was_store_stopped(time, math.inf)
+
+
+def explains_refusal(timeline: Timeline, other: Job, job: Job, call: Call) -> bool:
     """Return whether `other` can have caused the status 409 of `job`'s submission `call`."""
     if other is job or other.submission.time >= call.end:
         return False
     if contains_output(job, other):
         # The attempts of an ended job inside the path are data until they are deleted.
         return other.get_first_reply_time("failed", "cancelled") > call.start or (
-            call.code == "output_exists" and not contains_output(other, job)
+            call.code == "output_exists"
+            and not contains_output(other, job)
+            and can_have_output_data(timeline, other, call.start)
         )
     return (
         contains_output(other, job)
@@ -158,7 +189,9 @@ def check_output_reservation(timeline: Timeline) -> Iterator[str]:
         for call in job.select_calls("submit", 409):
             if call.code == "not_resumable" and job.submission.resumed_job_id:
                 continue
-            if not any(explains_refusal(other, job, call) for other in accepted_jobs):
+            if not any(
+                explains_refusal(timeline, other, job, call) for other in accepted_jobs
+            ):
                 yield f"{job} was refused with code={call.code}, although its output path was free"
 
 

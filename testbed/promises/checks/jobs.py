@@ -27,6 +27,14 @@ EXPECTED_FAILURES = {
 }
 # Allows for the time from a task's last operator to the leader's receipt of its result.
 TASK_REPORT_SECONDS = 1
+# These lose no worker, no file of a worker and no replicated record.
+FAILOVER_FAULTS = {
+    "coordinator_kill",
+    "coordinator_pause",
+    "former_leader",
+    "resume",
+    "empty_disk",
+}
 
 
 def check_submissions(timeline: Timeline) -> Iterator[str]:
@@ -149,8 +157,9 @@ def check_completion(timeline: Timeline) -> Iterator[str]:
 
 
 def check_failover(timeline: Timeline) -> Iterator[str]:
-    """If only coordinators were killed, no finished task runs again."""
-    if {fault.name for fault in timeline.faults} != {"coordinator_kill"}:
+    """If only coordinators were killed or paused, no finished task runs again."""
+    fault_names = {fault.name for fault in timeline.faults}
+    if not fault_names or not fault_names <= FAILOVER_FAULTS:
         return
     for job in timeline.jobs:
         if job.submission.kind in (

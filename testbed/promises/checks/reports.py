@@ -1,16 +1,15 @@
-"""Promises 4 and 5, cleanup, and the absence of internal errors."""
+"""Promise 4, cleanup, and the absence of internal errors."""
 
 import math
-from collections import deque
+from collections import defaultdict
 from collections.abc import Iterator
-from itertools import groupby, pairwise
+from itertools import groupby
+from typing import NamedTuple
 
 from promises.api_client import TERMINAL_STATES
-from promises.checks.timeline import Job, Timeline
-from promises.clients import SLOTS_PER_WORKER
+from promises.checks.timeline import Job, Timeline, get_node_name
 from promises.decision_log import FILE_LIST_SUFFIX
-from promises.history import TaskEvent
-from promises.reference import compute_row_delay_seconds
+from promises.history import ProcessEvent
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
@@ -25,55 +24,68 @@ PROGRESS_FIELDS = (
     "leader_change_count",
 )
 WALL_TIME_TOLERANCE_SECONDS = 1
-# The leader replicates each job's accounting at this interval.
-ACCOUNTING_INTERVAL_SECONDS = 1
 # The leader deletes an ended job's objects at once, after this delay, and after 10 minutes.
 SECOND_CLEANUP_SECONDS = 10
 # The fault `resume` is recorded after the signal.
 RESUME_SLACK_SECONDS = 0.5
-ROUNDING_SECONDS = 1e-6
-DISK_FAULTS = ("full_disk", "corrupt_disk", "partition_corruption")
+CORRUPTION_FAULTS = ("corrupt_disk", "partition_corruption")
+
+
+class WorkerChange(NamedTuple):
+    """From `time` on, `cause` applies to `process` or does not."""
+
+    time: float
+    process: str
+    cause: str
+    is_absent: bool
 
 
 def list_worker_changes(
-    timeline: Timeline, includes_pauses: bool
-) -> list[tuple[float, str, bool]]:
-    """Return the time, the node's name, and whether its worker is available from then on."""
+    timeline: Timeline, includes_silence: bool
+) -> list[WorkerChange]:
     changes = [
-        (event.time, event.process, event.step == "start")
+        WorkerChange(event.time, event.process, "process", event.step != "start")
         for event in timeline.process_events
     ]
-    if includes_pauses:
+    if includes_silence:
         for fault in timeline.select_faults("worker_pause", "resume"):
             is_resume = fault.name == "resume"
             time = fault.time - RESUME_SLACK_SECONDS * is_resume
-            changes += [(time, target, is_resume) for target in fault.targets]
-    # A node has one process at a time, so a start after a power loss replaces it.
-    return [
-        (time, process.split("-")[0], is_available)
-        for time, process, is_available in sorted(changes, key=lambda change: change[0])
-        if process.startswith("worker")
-    ]
+            changes += [
+                WorkerChange(time, target, "process", not is_resume)
+                for target in fault.targets
+            ]
+        changes += [
+            WorkerChange(time, target, "network", is_absent)
+            for fault in timeline.select_faults("coordinators_unreachable")
+            for target in fault.targets
+            for time, is_absent in (
+                (fault.time, True),
+                (fault.time + fault.value, False),
+            )
+        ]
+    return sorted(change for change in changes if change.process.startswith("worker"))
 
 
 def list_shortages(
-    timeline: Timeline, min_worker_count: int, includes_pauses: bool
+    timeline: Timeline, min_worker_count: int, includes_silence: bool
 ) -> list[tuple[float, float]]:
     """Return the periods in which fewer than `min_worker_count` workers were available."""
     periods: list[tuple[float, float]] = []
-    nodes: set[str] = set()
-    start = -math.inf
-    for time, node, is_available in list_worker_changes(timeline, includes_pauses):
-        was_short = len(nodes) < min_worker_count
-        if is_available:
-            nodes.add(node)
-        else:
-            nodes.discard(node)
-        if was_short and len(nodes) >= min_worker_count:
-            periods.append((start, time))
+    # A node has one process at a time, so a start after a power loss replaces it.
+    absences_by_node: dict[str, dict[str, bool]] = defaultdict(dict)
+    start, was_short = -math.inf, True
+    for change in list_worker_changes(timeline, includes_silence):
+        absences_by_node[get_node_name(change.process)][change.cause] = change.is_absent
+        worker_count = sum(
+            not any(absences.values()) for absences in absences_by_node.values()
+        )
+        if was_short and worker_count >= min_worker_count:
+            periods.append((start, change.time))
         elif not was_short:
-            start = time
-    return [*periods, (start, math.inf)] if len(nodes) < min_worker_count else periods
+            start = change.time
+        was_short = worker_count < min_worker_count
+    return [*periods, (start, math.inf)] if was_short else periods
 
 
 def list_coordinator_resume_times(timeline: Timeline) -> list[float]:
@@ -99,11 +111,11 @@ def check_stalls(timeline: Timeline) -> Iterator[str]:
     resume_times = list_coordinator_resume_times(timeline)
     for job in timeline.jobs:
         count = job.submission.min_worker_count
-        shortages = set(list_shortages(timeline, count, includes_pauses=False))
-        # Only a timeout reveals a paused worker, and it restarts when a coordinator resumes.
+        shortages = set(list_shortages(timeline, count, includes_silence=False))
+        # Only a timeout reveals a silent worker, and it restarts when a coordinator resumes.
         shortages |= {
             (max([start, *(time for time in resume_times if time < end)]), end)
-            for start, end in list_shortages(timeline, count, includes_pauses=True)
+            for start, end in list_shortages(timeline, count, includes_silence=True)
         }
         finish_time = get_last_finish_time(job)
         for start, end in sorted(shortages):
@@ -163,170 +175,6 @@ def check_store_outages(timeline: Timeline) -> Iterator[str]:
                     yield f"{job} was still {state} during the store outage from {outage.time:.3f}, by {call.operation}"
 
 
-def find_decreasing_time(job: Job, name: str) -> Iterator[str]:
-    """Compare the field `name` of each report with those received before its request."""
-    reports = [
-        (call, report.get(name, 0))
-        for call, report in job.observations
-        if call.operation != "list"
-    ]
-    received = deque(sorted(reports, key=lambda report: report[0].end))
-    max_value, max_address = 0, ""
-    for call, value in sorted(reports, key=lambda report: report[0].start):
-        while received and received[0][0].end < call.start:
-            earlier_call, earlier_value = received.popleft()
-            if earlier_value >= max_value:
-                max_value, max_address = earlier_value, earlier_call.address
-        if value < max_value - ROUNDING_SECONDS:
-            yield f"{job}: {name} fell from {max_value} at {max_address} to {value} at {call.address}, by {call.operation} at {call.start:.3f}"
-            return
-
-
-def check_monotonic_times(timeline: Timeline) -> Iterator[str]:
-    """No leader reports less wall or compute time for a job than was reported before."""
-    for job in timeline.jobs:
-        yield from find_decreasing_time(job, "wall_seconds")
-        yield from find_decreasing_time(job, "compute_seconds")
-
-
-def list_leader_outages(timeline: Timeline) -> list[tuple[float, float]]:
-    """Return the periods without job reports from a coordinator's end to the next leader epoch."""
-    takeover_times = [
-        timeline.decision_writes[decision.number].start
-        for previous, decision in pairwise(timeline.decisions)
-        if decision.leader_epoch > previous.leader_epoch
-        and decision.number in timeline.decision_writes
-    ]
-    outages = []
-    for process, start in timeline.end_times.items():
-        end = min((time for time in takeover_times if time > start), default=None)
-        if (
-            process.startswith("coordinator")
-            and end is not None
-            and not any(
-                call.reports and start < call.start and call.end < end
-                for call in timeline.calls
-            )
-        ):
-            outages.append((start, end))
-    return outages
-
-
-def is_compute_time_lost(
-    timeline: Timeline, job: Job, event: TaskEvent, outages: list[tuple[float, float]]
-) -> bool:
-    """Whether the leader died before replicating `event`, and its worker before the next leader."""
-    # The record of a completed stage has the compute time of each of its tasks.
-    if job.get_final_state() == "completed" or job.find_record(
-        "stage_completed", job.find_stage(event.operator)
-    ):
-        return False
-    return any(
-        start - ACCOUNTING_INTERVAL_SECONDS < event.time
-        and timeline.end_times.get(event.process, math.inf) < end
-        and start < job.get_earliest_time("ended")
-        for start, end in outages
-    )
-
-
-def count_repeated_executions(timeline: Timeline, job: Job) -> int:
-    """Count the finished executions of each task beyond its first, on workers that outlived the job.
-
-    An execution that overlaps the previous one is a duplicate. It is left out, because its
-    cancellation ends its accounting.
-    """
-    end_time = job.get_first_reply_time("completed")
-    start_times: dict[tuple[str, int, str], float] = {}
-    finish_times: dict[tuple[str, int], float] = {}
-    repetition_count = 0
-    for event in sorted(job.task_events, key=lambda event: event.time):
-        task = (event.operator, event.partition_index)
-        if event.step == "start":
-            start_times[*task, event.process] = event.time
-        elif (
-            event.step == "end"
-            and event.time < job.get_earliest_time("commit")
-            and timeline.end_times.get(event.process, math.inf) > end_time
-        ):
-            start_time = start_times.get((*task, event.process), -math.inf)
-            repetition_count += start_time > finish_times.get(task, math.inf)
-            finish_times[task] = event.time
-    return repetition_count
-
-
-def compute_max_slot_seconds(
-    timeline: Timeline, start_time: float, end_time: float
-) -> float:
-    """Return the slot time of the fleet, with each ended worker's until its loss is detected."""
-    loss_count = sum(
-        process.startswith("worker")
-        and start_time - STALL_DETECTION_SECONDS < time < end_time
-        for process, time in timeline.end_times.items()
-    )
-    return (
-        timeline.settings.slot_count * (end_time - start_time)
-        + loss_count * SLOTS_PER_WORKER * STALL_DETECTION_SECONDS
-    )
-
-
-def check_accounting(timeline: Timeline) -> Iterator[str]:
-    """Wall time agrees with the clients' clock, and compute time with the task log."""
-    clock_steps = [abs(fault.value) for fault in timeline.select_faults("clock_step")]
-    tolerance = WALL_TIME_TOLERANCE_SECONDS + 2 * max(clock_steps, default=0)
-    outages = list_leader_outages(timeline)
-    for job in timeline.jobs:
-        state = job.get_final_state()
-        if state not in TERMINAL_STATES:
-            continue
-        max_wall_seconds = job.get_first_reply_time(state) - job.submission.time
-        # The tasks of a cancelled or failed job can outlast it.
-        cutoff_time = max(
-            (
-                call.start
-                for call, report in job.observations
-                if report["state"] == "running"
-            ),
-            default=-math.inf,
-        )
-        finish_times: dict[tuple[int, int], float] = {}
-        accounted_tasks: set[tuple[int, int]] = set()
-        for event in job.task_events:
-            task = (job.find_stage(event.operator), event.partition_index)
-            if event.step == "end" and (
-                state == "completed" or event.time < cutoff_time
-            ):
-                finish_times[task] = min(event.time, finish_times.get(task, math.inf))
-                if not is_compute_time_lost(timeline, job, event, outages):
-                    accounted_tasks.add(task)
-        min_wall_seconds = (
-            max(finish_times.values(), default=0) - job.get_first_reply_time()
-        )
-        wall_seconds = job.final_report.get("wall_seconds", 0)
-        if (
-            wall_seconds <= 0
-            or not min_wall_seconds - tolerance
-            <= wall_seconds
-            <= max_wall_seconds + tolerance
-        ):
-            yield f"{job}: wall_seconds={wall_seconds}, expected {min_wall_seconds:.2f} to {max_wall_seconds:.2f}"
-        min_compute_seconds = len(accounted_tasks) * job.submission.delay_millis / 1000
-        if state == "completed":
-            min_compute_seconds += compute_row_delay_seconds(
-                job.submission.kind, job.submission.delay_millis
-            )
-            min_compute_seconds += (
-                count_repeated_executions(timeline, job)
-                * job.submission.delay_millis
-                / 1000
-            )
-        max_compute_seconds = compute_max_slot_seconds(
-            timeline, job.submission.time, job.get_first_reply_time(state)
-        )
-        compute_seconds = job.final_report.get("compute_seconds", 0)
-        if not min_compute_seconds <= compute_seconds <= max_compute_seconds:
-            yield f"{job}: compute_seconds={compute_seconds}, expected {min_compute_seconds:.2f} to {max_compute_seconds:.2f}"
-
-
 def is_committed_file_list(job: Job, path: str) -> bool:
     """docs/storage.md: a committed part stays on S3, also one that only lists named files."""
     commit = job.find_record("commit")
@@ -370,8 +218,7 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
         if not ended:
             continue
         cleanup_time = max(ended.earliest, job.get_release_time())
-        # A step of the leader's clock can shorten the delay.
-        if not timeline.select_faults("clock_step"):
+        if not timeline.get_max_clock_error(cleanup_time + SECOND_CLEANUP_SECONDS):
             cleanup_time += SECOND_CLEANUP_SECONDS - WALL_TIME_TOLERANCE_SECONDS
         upload_times = [write.end for write in writes]
         if path in timeline.final_state.file_times:
@@ -382,15 +229,25 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
             yield f"{job} has ended, and {path} remains"
 
 
+def is_exit_excused(timeline: Timeline, event: ProcessEvent) -> bool:
+    """Whether the node's files were corrupted before `event`, or its disk was full during the process."""
+    full_until = -math.inf
+    for fault in sorted(timeline.faults, key=lambda fault: fault.time):
+        if fault.time > event.time or get_node_name(event.process) not in map(
+            get_node_name, fault.targets
+        ):
+            continue
+        if fault.name in CORRUPTION_FAULTS:
+            return True
+        if fault.name in ("full_disk", "free_disk"):
+            full_until = math.inf if fault.name == "full_disk" else fault.time
+    return timeline.start_times[event.process] < full_until
+
+
 def check_internal_errors(timeline: Timeline) -> Iterator[str]:
     """Without a fault of a disk, no process exits and nothing reports an error or corruption."""
-    damaged_nodes = {
-        target.split("-")[0]
-        for fault in timeline.select_faults(*DISK_FAULTS)
-        for target in fault.targets
-    }
     for event in timeline.process_events:
-        if event.step == "exit" and event.process.split("-")[0] not in damaged_nodes:
+        if event.step == "exit" and not is_exit_excused(timeline, event):
             yield f"{event.process} exited: {event.detail}"
     for effect in timeline.signal_effects:
         if not effect.is_effective:

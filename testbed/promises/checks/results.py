@@ -40,7 +40,7 @@ def find_early_marker(timeline: Timeline, job: Job, names: list[str]) -> Iterato
         return min(map(get_earliest_effect_time, writes), default=-math.inf)
 
     marker_path = f"{EXPORT_PREFIX}{job.submission.key}/{SUCCESS_MARKER_NAME}"
-    if not timeline.was_store_restarted(job.submission.time) and any(
+    if not timeline.was_store_stopped(job.submission.time, math.inf) and any(
         write.end < get_write_time(name)
         for write in timeline.writes.get(marker_path, [])
         for name in names

@@ -119,7 +119,7 @@ def find_lost_reused_objects(timeline: Timeline, job: Job) -> Iterator[str]:
         for deletion in timeline.deletions:
             if deletion.path in paths and deletion.end < end_time:
                 yield f"{job} reuses {deletion.path}, which was deleted at {deletion.end:.3f}"
-        if not timeline.was_store_restarted(timeline.jobs[0].submission.time):
+        if not timeline.was_store_stopped(-math.inf, record.latest):
             for path in paths - timeline.writes.keys():
                 yield f"{job} reuses {path}, which was never stored"
 
@@ -147,16 +147,13 @@ def check_retention(timeline: Timeline) -> Iterator[str]:
         for record in list_saved_records(job):
             stage = record.fields["stage"]
             # A covered checkpoint can be released while its job runs.
-            if timeline.was_checkpoint_corrupted(job, stage) or math.isfinite(
+            if math.isfinite(
                 get_cover_time(job, stage, lambda covering: covering.earliest)
             ):
                 continue
             paths = set(list_object_paths(job, record))
             use_time = get_last_use_time(timeline, job, stage)
-            if any(
-                deletion.path in paths and deletion.end < use_time
-                for deletion in timeline.deletions
-            ):
+            if timeline.get_first_deletion_time(paths) < use_time:
                 yield f"{job}: checkpoint stage={stage} was deleted, while it was retained or reused until {use_time:.3f}"
     for remainder in timeline.final_retentions:
         for job_id in remainder.job_ids:

@@ -28,6 +28,8 @@ CHECKPOINT_PREFIX = "cluster/state/checkpoints/"
 STORE_COPY_MARKER = "/copy-"
 DELETE_OPERATIONS = ("DELETE_OBJECT", "DELETE_OBJECTS")
 WRITE_OPERATIONS = ("PUT_OBJECT", "COPY_OBJECT", "COMPLETE_UPLOAD")
+# The longest time from the start of a coordinator's process to its reading of the system clock.
+COORDINATOR_START_SECONDS = 5
 
 
 @dataclass
@@ -49,6 +51,8 @@ class Job:
     records: list[LoggedRecord] = field(default_factory=list)
     task_events: list[TaskEvent] = field(default_factory=list)
     final_report: Json = field(default_factory=dict)
+    # An upper bound of the leader's clock minus the clients' clock.
+    clock_offset: float = 0
 
     def __str__(self) -> str:
         return f"job={self.submission.key} id={','.join(sorted(self.ids))} kind={self.submission.kind}"
@@ -96,7 +100,8 @@ class Job:
 
     def get_expiry_time(self) -> float:
         """Return 0 if the job retained nothing."""
-        return float(self.final_report.get("retained_until_epoch_seconds", 0))
+        time = float(self.final_report.get("retained_until_epoch_seconds", 0))
+        return time - self.clock_offset if time else 0
 
     def get_release_time(self) -> float:
         """Return the earliest time at which the job's retention can have ended."""
@@ -196,7 +201,12 @@ class Timeline:
                 job.ids.add(report["job_id"])
                 job.observations.append((call, report))
         for report in self.final_state.reports:
-            jobs_by_key[report["name"]].final_report = report
+            job = jobs_by_key[report["name"]]
+            job.final_report = report
+            if self.list_coordinator_clock_steps():
+                job.clock_offset = (
+                    report.get("submitted_epoch_seconds", 0) - job.submission.time
+                )
         for event in history.select_events(TaskEvent):
             jobs_by_key[event.key].task_events.append(event)
         records = self.list_logged_records()
@@ -240,11 +250,26 @@ class Timeline:
             move for move in self.select_faults("output_move") if path in move.targets
         ]
 
-    def was_store_restarted(self, after: float) -> bool:
-        return any(
-            process.startswith("store") and start > after
-            for process, start in self.start_times.items()
-        )
+    def list_coordinator_clock_steps(self) -> list[Fault]:
+        return [
+            step
+            for step in self.select_faults("clock_step")
+            if any(target.startswith("coordinator") for target in step.targets)
+        ]
+
+    def get_max_clock_error(self, end: float) -> float:
+        """Bound the error of a duration up to `end`: a coordinator reads its system clock when it starts."""
+        step_seconds = [
+            abs(step.value)
+            for step in self.list_coordinator_clock_steps()
+            if any(
+                get_node_name(process) in map(get_node_name, step.targets)
+                and step.time - COORDINATOR_START_SECONDS < start < end
+                for process, start in self.start_times.items()
+            )
+        ]
+        # A stored offset from one step can add to an opposite step.
+        return sum(sorted(step_seconds)[-2:])
 
     def was_store_stopped(self, start: float, end: float) -> bool:
         """A store that is killed can apply a write without logging it."""
@@ -254,12 +279,29 @@ class Timeline:
             for process, time in self.end_times.items()
         )
 
-    def was_checkpoint_corrupted(self, job: Job, stage: int) -> bool:
-        return any(
-            job.is_checkpoint_object(path, stage)
+    def list_corrupted_paths(self, end: float) -> set[str]:
+        return {
+            path
             for fault in self.select_faults("checkpoint_corruption")
+            if fault.time < end
             for path in fault.targets
+        }
+
+    def get_first_deletion_time(self, paths: set[str]) -> float:
+        """Ignore a corrupt object, which its repair replaces."""
+        return min(
+            (
+                deletion.end
+                for deletion in self.deletions
+                if deletion.path in paths
+                and deletion.path not in self.list_corrupted_paths(deletion.end)
+            ),
+            default=math.inf,
         )
+
+
+def get_node_name(process: str) -> str:
+    return process.split("-")[0]
 
 
 def get_earliest_effect_time(request: StoreRequest) -> float:

@@ -80,6 +80,9 @@ public final class CheckedJob implements Job {
             case "killed" -> defineCrashing(rows, log, "KILL");
             case "salted" -> defineSalted(rows);
             case "large_objects" -> defineLargeObjects(rows, log);
+            case "long_tasks" ->
+                    log.addProbe(rows.keyByLong(Row::id).getValues(), "shuffled")
+                            .writeText("final", Row::formatLine);
             case "wide" -> defineWide(rows, log);
             case "nan_bits" -> defineNanBits(source, log);
             case "default_formats" -> DefaultFormats.defineJob(source, log);
