@@ -42,8 +42,8 @@ public interface Pipeline {
      * Lets the job skip up to {@code maxCount} bad records, and lists them in the output {@code
      * outputName}. One more fails the job. A record is bad if its format {@linkplain
      * FileSplit#rejectRecord rejects} it, or if the function of {@code map}, {@code filter}, {@code
-     * flatMap}, {@code mapPartitions} or {@code read} throws {@link MalformedRecordException} for
-     * it. Call this once, before the first source.
+     * flatMap}, {@code mapPartitions}, {@code mapWithIndex} or {@code read} throws {@link
+     * MalformedRecordException} for it. Call this once, before the first source.
      *
      * @param maxCount at most 10,000
      */

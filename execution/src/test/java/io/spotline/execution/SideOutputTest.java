@@ -182,6 +182,22 @@ class SideOutputTest {
     }
 
     @Test
+    void skipsARecordThatMapWithIndexRejects() throws Exception {
+        Job job =
+                pipeline -> {
+                    pipeline.allowBadRecords(1, "rejects");
+                    createRows(pipeline)
+                            .mapWithIndex(Row.class, (_, row) -> rejectIf(row.text().equals("row7"), row))
+                            .writeText("rows", Row::text);
+                };
+
+        TestJobs.Result result = runJob(job);
+
+        assertThat(result.getLines("rows")).hasSize(ROW_COUNT - 1).doesNotContain("row7");
+        assertThat(result.getLines("rejects")).hasSize(1);
+    }
+
+    @Test
     void countsBehindAFunctionWhoseThreadsEmit() throws Exception {
         Job job =
                 pipeline ->

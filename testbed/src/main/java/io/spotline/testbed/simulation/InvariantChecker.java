@@ -56,9 +56,13 @@ final class InvariantChecker {
         idleStartSeconds.clear();
     }
 
-    /** A leader with fewer than three workers cannot tell a broken one from a defective job. */
+    /** A leader whose workers are all broken cannot tell that from a defective job. */
     void recordReport(SimulatedWorker worker) {
-        if (worker.tasks.failureKind != null && cluster.leader.countActiveWorkers() < 3) {
+        if (worker.tasks.failureKind != null
+                && cluster.leader.countActiveWorkers()
+                        <= cluster.getLiveWorkers().stream()
+                                .filter(other -> other.tasks.failureKind != null)
+                                .count()) {
             worker.getJobs().forEach(job -> job.hasFailureCause = true);
         }
     }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreCopySimulationTest {
     private static final int WORKER_COUNT = 8;
@@ -133,6 +134,16 @@ class StoreCopySimulationTest {
 
         assertThat(result.report().getLeaderChangeCount()).isEqualTo(1);
         assertThat(result.measurements().restoredBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("No record lists a store copy, so a new leader does not know it.")
+    void storeCopiesSurviveTheLossOfTheFleetAndTheLeader() {
+        List<TraceEvent> events = new ArrayList<>(replaceFleet());
+        events.add(WORKER_COUNT, new TraceEvent(LOSS_SECONDS + 7, Kind.KILL_LEADER, 0, 1));
+        JobProfile job = createJob(FileKind.PARTITIONS, SMALL_OUTPUT_BYTES);
+
+        assertThat(computeWorkFactor(runJob(job, PolicyKind.ADAPTIVE, events))).isLessThan(1.2);
     }
 
     @ParameterizedTest
