@@ -171,6 +171,7 @@ final class SchedulerComponents {
                 new FailureHandler(
                         fleet,
                         progress,
+                        divisions,
                         health,
                         new FailureRule(fleet, outages, expectedWorkers),
                         outbox);

@@ -94,7 +94,8 @@ public final class AttemptClassifier {
                             || (isLong
                                     && stage.results.count == 0
                                     && elapsedMicros > FIRST_TASK_OVERDUE_MICROS);
-            if (isStraggler && measureInactiveMicros(attempt) > rebuildMicros) {
+            if (isStraggler
+                    && attempt.measureInactiveMicros(outbox.getNowMicros()) > rebuildMicros) {
                 attempts.markHanging(attempt);
             }
         }
@@ -166,17 +167,10 @@ public final class AttemptClassifier {
     private boolean isInactive(Attempt attempt, double baseTimeoutMicros) {
         return attempt.hasStarted
                 && attempt.worker.reachesStore
-                && measureInactiveMicros(attempt)
+                && attempt.measureInactiveMicros(outbox.getNowMicros())
                         > baseTimeoutMicros
                                 * Math.pow(
                                         HANGING_BACKOFF_FACTOR, attempt.task.hangCancellationCount);
-    }
-
-    private long measureInactiveMicros(Attempt attempt) {
-        return outbox.getNowMicros()
-                - Math.max(
-                        Math.max(attempt.progressMicros, attempt.activityMicros),
-                        attempt.forecast.itemStartMicros);
     }
 
     private boolean isStraggling(Attempt attempt) {

@@ -6,8 +6,10 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.scheduler.health.HealthMonitor;
+import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -41,12 +43,14 @@ public final class FailureHandler {
     private final FailureRule rule;
     private final Fleet fleet;
     private final JobProgress progress;
+    private final Divisions divisions;
     private final HealthMonitor health;
     private final Outbox outbox;
 
     public FailureHandler(
             Fleet fleet,
             JobProgress progress,
+            Divisions divisions,
             HealthMonitor health,
             FailureRule rule,
             Outbox outbox) {
@@ -54,6 +58,7 @@ public final class FailureHandler {
         this.health = health;
         this.fleet = fleet;
         this.progress = progress;
+        this.divisions = divisions;
         this.outbox = outbox;
     }
 
@@ -85,7 +90,9 @@ public final class FailureHandler {
         if (kind == FailureKind.FAILURE_KIND_WORKER) {
             failures.retryMicros = computeBackoffEnd(failures.workerFaultCount++);
         }
-        if (kind != FailureKind.FAILURE_KIND_STORE) {
+        if (kind == FailureKind.FAILURE_KIND_STORE) {
+            job.progressClock.recordStoreFailure();
+        } else {
             job.failedMachineIds.add(worker.machineId);
         }
         TaskFault.Kind faultKind =
@@ -113,7 +120,8 @@ public final class FailureHandler {
     }
 
     /**
-     * Returns null for an external error, or if the attempt might fit once other jobs have ended.
+     * Returns null for an external error, or if the attempt might fit once other jobs or uploads
+     * have ended.
      */
     private static TaskFault.@Nullable Kind classifyWorkerFault(
             JobRun job, WorkerState worker, TaskFailed result) {
@@ -124,7 +132,8 @@ public final class FailureHandler {
         if (requiredBytes > worker.diskBudgetBytes) {
             return TaskFault.Kind.EXCEEDS_EMPTY_DISK;
         }
-        if (!worker.holdsOnlyDataOf(job)) {
+        if (!worker.holdsOnlyDataOf(job)
+                || job.retainedStages.stream().anyMatch(FailureHandler::isKeptOnlyForUpload)) {
             return null;
         }
         return requiredBytes > worker.diskBudgetBytes / 2
@@ -132,12 +141,27 @@ public final class FailureHandler {
                 : TaskFault.Kind.SMALL_TASK_ON_FULL_DISK;
     }
 
+    private static boolean isKeptOnlyForUpload(StageRun stage) {
+        return stage.checkpoint.state == CheckpointState.PENDING
+                && !stage.isFrontier()
+                && stage.partitions.stream()
+                        .anyMatch(
+                                partition ->
+                                        partition.objectId == 0 && !partition.holders.isEmpty());
+    }
+
     private void recordFault(Task task, TaskFault fault, Failure failure) {
         if (!rule.acceptsFault(fault.worker())) {
             return;
         }
         List<TaskFault> faults = getFailures(task).addFault(fault, task.stage.job);
-        if (rule.isConclusive(task, faults)) {
+        if (!rule.isConclusive(task, faults)) {
+            return;
+        }
+        if (fault.isOnFullDisk() && divisions.freeDiskSpace(task.stage.job)) {
+            // As after a result, the earlier faults of all tasks on full disks no longer count.
+            task.stage.job.lastResultMicros = fault.timeMicros() + 1;
+        } else {
             progress.failJob(
                     task.stage.job,
                     failure.toBuilder()
@@ -201,7 +225,7 @@ public final class FailureHandler {
         JobRun job = stage.job;
         job.lastResultMicros = outbox.getNowMicros();
         job.setFullDiskTime(Long.MAX_VALUE);
-        job.progressClock.recordProgress(job.lastResultMicros);
+        job.progressClock.recordResult(job.lastResultMicros);
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =
                 job.failuresByWorker.isEmpty() ? null : job.failuresByWorker.get(worker);

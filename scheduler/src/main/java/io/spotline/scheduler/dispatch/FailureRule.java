@@ -4,6 +4,8 @@ import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outages;
+import io.spotline.scheduler.state.StageProgress;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.Task;
 import io.spotline.scheduler.state.TaskFault;
 import io.spotline.scheduler.state.WorkerState;
@@ -30,6 +32,9 @@ public final class FailureRule {
     /** Evictions and deletions free a disk within this time. */
     private static final long EVICTION_WAIT_MICROS = 15_000_000;
 
+    /** The tasks of a stage differ in size, so only this part of an extrapolation is evidence. */
+    private static final double EXTRAPOLATION_WEIGHT = 0.5;
+
     private final Fleet fleet;
     private final Outages outages;
     private final ExpectedWorkers expectedWorkers;
@@ -53,6 +58,9 @@ public final class FailureRule {
             return false;
         }
         TaskFault fault = faults.getLast();
+        if (fault.isOnFullDisk() && keepsExceedingCompleteFleet(task.stage, fault.timeMicros())) {
+            return true;
+        }
         long durationMicros = fault.timeMicros() - faults.getFirst().timeMicros();
         Set<String> machineIds =
                 faults.stream().map(other -> other.worker().machineId).collect(Collectors.toSet());
@@ -118,7 +126,47 @@ public final class FailureRule {
                                                 : fleet.mayRunStage(worker, task.stage));
     }
 
-    /** A job whose data lacks the disks of absent workers waits for them without a timeout. */
+    /**
+     * Records whether {@code stage} exceeds the disks even with those of the absent workers, and
+     * returns whether it has for the arrival timeout. Results do not restart that time, because
+     * each replacement of a revoked worker has room for some.
+     */
+    private boolean keepsExceedingCompleteFleet(StageRun stage, long nowMicros) {
+        int registeredCount = fleet.getWorkers().size();
+        int missingCount = expectedWorkers.countMissingWorkers(registeredCount);
+        StageProgress progress = stage.progress;
+        if (!exceedsDisks(stage, missingCount)) {
+            progress.exceededWorkerCount = 0;
+            return false;
+        }
+        if (registeredCount + missingCount > progress.exceededWorkerCount) {
+            progress.exceededWorkerCount = registeredCount + missingCount;
+            progress.exceededSinceMicros = nowMicros;
+        }
+        return nowMicros - progress.exceededSinceMicros
+                >= Math.max(EVICTION_WAIT_MICROS, expectedWorkers.getArrivalTimeoutMicros());
+    }
+
+    /** One copy of an incomplete stage and of its inputs is never evicted. */
+    private boolean exceedsDisks(StageRun stage, int missingWorkerCount) {
+        double registeredBytes =
+                fleet.getWorkers().stream()
+                        .mapToDouble(worker -> (double) worker.diskBudgetBytes)
+                        .sum();
+        double measuredBytes =
+                stage.inputEdges.estimateNarrowBytes()
+                        + stage.inputEdges.estimateShuffleBytes()
+                        + stage.results.storedBytes;
+        double extrapolatedBytes = stage.results.estimateStoredBytes() - stage.results.storedBytes;
+        // One small disk can be full long before the results are representative.
+        return !stage.isCompleted()
+                && measuredBytes > registeredBytes / 2
+                && measuredBytes + EXTRAPOLATION_WEIGHT * extrapolatedBytes
+                        > registeredBytes
+                                + (double) missingWorkerCount * fleet.getMaxDiskBudgetBytes();
+    }
+
+    /** A job that may fit with the disks of absent workers waits for them without a timeout. */
     private boolean canGainDiskSpace(JobRun job) {
         return expectedWorkers.isMissingWorkerSince(job.submittedMicros)
                 || job.runningStages.stream()

@@ -319,6 +319,24 @@ public final class Divisions {
         return hasEndedDivision;
     }
 
+    /**
+     * Ends the division of each stage of {@code job} that has extracts or pieces for a head, which
+     * undivided tasks do not store. Returns whether there was one.
+     */
+    public boolean freeDiskSpace(JobRun job) {
+        boolean hasEndedDivision = false;
+        for (Task task : List.copyOf(dividedTasks)) {
+            Division division = task.division;
+            if (task.stage.job == job
+                    && division != null
+                    && !division.getPieces().stream().allMatch(Piece::isRun)) {
+                forbidDivision(task, "the disks are full");
+                hasEndedDivision = true;
+            }
+        }
+        return hasEndedDivision;
+    }
+
     /** Brings gaps, demands and heads up to date. Also propagates the lineage's changes. */
     public void updateDivisions() {
         extractTimeouts.runDueActions();

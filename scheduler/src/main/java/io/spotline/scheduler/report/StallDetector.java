@@ -1,5 +1,6 @@
 package io.spotline.scheduler.report;
 
+import io.spotline.protocol.HangTimeouts;
 import io.spotline.protocol.Identifiers;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Fleet;
@@ -10,6 +11,7 @@ import io.spotline.scheduler.state.ProgressClock;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerFailures;
 import io.spotline.scheduler.state.WorkerState;
+import java.time.Duration;
 
 /** Decides whether a job is stalled, and why. */
 public final class StallDetector {
@@ -23,6 +25,12 @@ public final class StallDetector {
 
     /** The retry of a failed task counts as working once it has run this long. */
     private static final long MIN_RETRY_MICROS = 5_000_000;
+
+    /** A worker repeats a failing request for less than this, while the cluster's store answers. */
+    private static final long MAX_REQUEST_RETRY_MICROS = 60_000_000;
+
+    private static final String WORKER_STORE_OUTAGE =
+            "the object store is unreachable from the workers";
 
     private final Outages outages;
     private final Fleet fleet;
@@ -73,15 +81,7 @@ public final class StallDetector {
     private boolean hasWorkingAttempt(JobRun job) {
         for (StageRun stage : job.runningStages) {
             for (Attempt attempt : stage.attempts) {
-                boolean isReadingSource = stage.plan.hasSource() && !attempt.hasFetchedInputs;
-                // An adopted attempt counts as started even while it waits for a slot.
-                boolean hasHeldSlot =
-                        attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
-                if (!attempt.isBlocked
-                        && (hasHeldSlot || isReadingSource)
-                        && (attempt.task.failures == null
-                                || outbox.getNowMicros() - attempt.progressMicros
-                                        >= MIN_RETRY_MICROS)) {
+                if (isWorking(attempt)) {
                     return true;
                 }
             }
@@ -89,15 +89,42 @@ public final class StallDetector {
         return false;
     }
 
+    private boolean isWorking(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        boolean isReadingSource = stage.plan.hasSource() && !attempt.hasFetchedInputs;
+        // An adopted attempt counts as started even while it waits for a slot.
+        boolean hasHeldSlot = attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
+        long ageMicros = outbox.getNowMicros() - attempt.progressMicros;
+        boolean mayRepeatRequest = stage.job.progressClock.hasStoreFailure();
+        return !attempt.isBlocked
+                && (hasHeldSlot || isReadingSource)
+                && (attempt.task.failures == null || ageMicros >= MIN_RETRY_MICROS)
+                && (!mayRepeatRequest || ageMicros >= MAX_REQUEST_RETRY_MICROS)
+                && !exceedsIdleTimeout(attempt);
+    }
+
+    /** While such an attempt uses CPU time, its worker fails it only at the record timeout. */
+    private boolean exceedsIdleTimeout(Attempt attempt) {
+        long nowMicros = outbox.getNowMicros();
+        return attempt.hasStarted
+                && !attempt.isBlocked
+                && attempt.slotEndMicros > nowMicros
+                && attempt.measureInactiveMicros(nowMicros)
+                        > 1e3 * getIdleTimeout(attempt.task.stage.job).toMillis();
+    }
+
     /** Returns "" unless all busy workers fail {@code job} or lack the store. */
     private String describeFailingWorkers(JobRun job) {
+        if (fleet.getWorkers().stream().noneMatch(worker -> worker.reachesStore)) {
+            return WORKER_STORE_OUTAGE;
+        }
         String reason = "";
         for (WorkerState worker : fleet.getWorkers()) {
             WorkerFailures workerFailures = job.failuresByWorker.get(worker);
             if (workerFailures != null && workerFailures.isPersistent()) {
                 reason = "every attempt fails: " + workerFailures.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
-                reason = "the object store is unreachable from the workers";
+                reason = WORKER_STORE_OUTAGE;
             } else if (worker.load > 0) {
                 return "";
             }
@@ -109,17 +136,25 @@ public final class StallDetector {
     private String describeIdleness(JobRun job) {
         ProgressClock clock = job.progressClock;
         long timeoutMicros =
-                clock.getFailureCount() >= REPEATED_FAILURE_COUNT
+                clock.getFailureCount() >= REPEATED_FAILURE_COUNT || clock.hasStoreFailure()
                         ? FAILING_TIMEOUT_MICROS
                         : IDLE_TIMEOUT_MICROS;
         if (clock.measureIdleMicros(outbox.getNowMicros()) < timeoutMicros) {
             return "";
         }
         return "no progress: "
-                + (clock.getFailureCount() > 0 ? clock.getLastFailure() : describeWait(job));
+                + (clock.getFailureCount() > 0 || clock.hasStoreFailure()
+                        ? clock.getLastFailure()
+                        : describeWait(job));
     }
 
     private String describeWait(JobRun job) {
+        for (StageRun stage : job.runningStages) {
+            if (stage.attempts.stream().anyMatch(this::exceedsIdleTimeout)) {
+                return "no task of %s has consumed or emitted a record for %d s (the job's --idle-timeout)"
+                        .formatted(stage, getIdleTimeout(job).toSeconds());
+            }
+        }
         if (fleet.getWorkers().stream().noneMatch(worker -> worker.canLoadJob(job))) {
             return "all workers' JVMs belong to jobs with which this one cannot share them";
         }
@@ -133,5 +168,9 @@ public final class StallDetector {
                         && !job.runnableStages.first().inputEdges.blocksAllTasks()
                 ? "no worker accepts the tasks of " + job.runnableStages.first()
                 : "the tasks wait for their inputs";
+    }
+
+    private static Duration getIdleTimeout(JobRun job) {
+        return HangTimeouts.getIdleTimeout(job.submission.getOptions().getIdleTimeoutSeconds());
     }
 }

@@ -140,6 +140,12 @@ public final class Attempt {
                         : 0);
     }
 
+    /** Returns the time since the attempt last started, consumed a record or emitted one. */
+    public long measureInactiveMicros(long nowMicros) {
+        return nowMicros
+                - Math.max(Math.max(progressMicros, activityMicros), forecast.itemStartMicros);
+    }
+
     public void setSlotEnd(long micros) {
         slotEndMicros = micros;
     }

@@ -85,6 +85,11 @@ public final class ExpectedWorkers {
                 > timeMicros - arrivalTimeoutMicros;
     }
 
+    /** Returns how many workers a fleet of {@code workerCount} lacks, including overdue ones. */
+    public int countMissingWorkers(int workerCount) {
+        return Math.max(lossMicrosByWorkerId.size(), requestedCount - workerCount);
+    }
+
     /** Forgets the losses for which neither {@code jobs} nor later ones can wait. */
     public void removeExpiredLosses(Collection<JobRun> jobs) {
         long oldestMicros =

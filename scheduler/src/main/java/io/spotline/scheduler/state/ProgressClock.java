@@ -4,11 +4,26 @@ package io.spotline.scheduler.state;
 public final class ProgressClock {
     private long progressMicros = Long.MAX_VALUE;
     private int failureCount;
+    private boolean hasStoreFailure;
     private String lastFailure = "";
 
     public void recordProgress(long nowMicros) {
         progressMicros = nowMicros;
         failureCount = 0;
+    }
+
+    public void recordResult(long nowMicros) {
+        recordProgress(nowMicros);
+        hasStoreFailure = false;
+    }
+
+    public void recordStoreFailure() {
+        hasStoreFailure = true;
+    }
+
+    /** Returns whether the store has failed an attempt since the job's last result. */
+    public boolean hasStoreFailure() {
+        return hasStoreFailure;
     }
 
     public void recordFailure(String message) {

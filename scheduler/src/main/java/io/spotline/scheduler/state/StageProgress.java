@@ -18,4 +18,10 @@ public final class StageProgress {
 
     /** The number of output edges whose consumer is complete. */
     public int completedConsumerCount;
+
+    /** The largest complete fleet whose disks the stage has exceeded; 0 while it may fit. */
+    public int exceededWorkerCount;
+
+    /** When {@link #exceededWorkerCount} last increased. */
+    public long exceededSinceMicros;
 }

@@ -27,13 +27,16 @@ public record TaskFault(
         SMALL_TASK_ON_FULL_DISK
     }
 
+    public boolean isOnFullDisk() {
+        return kind == Kind.LARGE_TASK_ON_FULL_DISK || kind == Kind.SMALL_TASK_ON_FULL_DISK;
+    }
+
     /**
      * Returns whether a notice explains the fault, or a later result of {@code job} may have freed
      * the disk.
      */
     boolean isRetracted(JobRun job) {
         return worker.noticeMicros < timeMicros + MAX_NOTICE_DELAY_MICROS
-                || ((kind == Kind.LARGE_TASK_ON_FULL_DISK || kind == Kind.SMALL_TASK_ON_FULL_DISK)
-                        && job.lastResultMicros > timeMicros);
+                || (isOnFullDisk() && job.lastResultMicros > timeMicros);
     }
 }

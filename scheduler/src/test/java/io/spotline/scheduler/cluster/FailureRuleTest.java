@@ -265,4 +265,49 @@ class FailureRuleTest {
             assertThat(cluster.findFailure()).isEmpty();
         }
     }
+
+    /** 36 results fill the nine disks that are left. */
+    @ParameterizedTest(name = "taskCount={0} hasRoutineRevocations={1}")
+    @CsvSource({"39, false, false", "39, true, false", "80, false, true", "80, true, true"})
+    void failsDespiteAbsentWorkersOnlyIfTheirDisksWouldNotSuffice(
+            int taskCount, boolean hasRoutineRevocations, boolean expectsFailure) {
+        cluster.partitionBytes = BUDGET_BYTES / 4;
+        addWorker(999, BUDGET_BYTES);
+        startJob(9, taskCount);
+        cluster.removeWorker(999);
+        for (int count = 0; count < 36; count++) {
+            cluster.finishTask(1);
+        }
+
+        for (long workerId = 1; workerId <= 9; workerId++) {
+            assertThat(cluster.findFailure()).isEmpty();
+            if (hasRoutineRevocations) {
+                cluster.removeWorker(workerId);
+                addWorker(100 + workerId, BUDGET_BYTES);
+                cluster.finishTask(1);
+            }
+            cluster.failEveryLease(createDiskFailure(cluster.partitionBytes), 59);
+        }
+
+        if (expectsFailure) {
+            assertThat(cluster.findFailure().orElseThrow().getMessage())
+                    .contains("diskBudgetBytes");
+        } else {
+            cluster.failEveryLease(createDiskFailure(cluster.partitionBytes), 3600);
+            assertStalled("diskBudgetBytes");
+        }
+    }
+
+    @Test
+    void stallsWhileAPendingCheckpointKeepsAnUnreadStageOnTheDisks() {
+        addWorker(1, BUDGET_BYTES);
+        cluster.submitChain(4, 1, INPUT_KIND_SHUFFLE, PolicyKind.YOUNG_DALY);
+        cluster.finishStagesBefore(2);
+        assertThat(cluster.createReport().getStages(0).getCheckpointState()).isEqualTo("pending");
+        cluster.reportEvent(1, WorkerEvent.newBuilder().setStoreReachable(false));
+
+        cluster.failEveryLease(createDiskFailure(600_000), 1000);
+
+        assertStalled("the object store is unreachable from the workers");
+    }
 }

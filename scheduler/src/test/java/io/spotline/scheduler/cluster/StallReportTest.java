@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
@@ -143,6 +144,45 @@ class StallReportTest {
         assertStalled("do not reach the store");
 
         cluster.reportEvent(2, WorkerEvent.newBuilder().setStoreReachable(true));
+        assertRunning();
+    }
+
+    /** A worker repeats a failing request for 45 s before it fails the attempt. */
+    @Test
+    void reportsFailingRequestsOfTheJobFromTheFirstFailureUntilAResult() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 20, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        advanceSeconds(45);
+
+        for (int round = 0; round < 3; round++) {
+            List.copyOf(cluster.leases)
+                    .forEach(
+                            lease ->
+                                    cluster.failTask(
+                                            lease, FailureKind.FAILURE_KIND_STORE, "status 500"));
+            for (int count = 0; count < 3; count++) {
+                advanceSeconds(15);
+                assertStalled("status 500");
+            }
+        }
+
+        cluster.finishTask(1);
+        advanceSeconds(30);
+        assertRunning();
+    }
+
+    @Test
+    void reportsTasksWithoutARecordForTheIdleTimeout() {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        ScriptedCluster.Lease lease = cluster.leases.getFirst();
+        cluster.startTask(lease);
+
+        advanceSeconds(32 * 60);
+        assertStalled("consumed or emitted a record for 1800 s");
+
+        cluster.reportEvent(
+                1, WorkerEvent.newBuilder().setActiveAttemptId(lease.task().getAttemptId()));
         assertRunning();
     }
 }

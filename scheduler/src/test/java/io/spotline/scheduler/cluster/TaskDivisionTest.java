@@ -15,6 +15,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SplitRequest;
+import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
@@ -277,6 +278,26 @@ class TaskDivisionTest {
 
         assertThat(cluster.deletedKeys).containsExactly(piece.getKey());
         assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
+    }
+
+    @Test
+    void runsUndividedBeforeAFullDiskFailsTheJob() {
+        PartitionInfo piece = finishPiece(helper, PIECE_ID);
+        TaskFailed.Builder failure =
+                ScriptedCluster.createFailure(
+                                FailureKind.FAILURE_KIND_WORKER, "exceeds diskBudgetBytes")
+                        .setExceedsDiskBudget(true);
+
+        for (int second = 0; second < 300 && cluster.deletedKeys.isEmpty(); second++) {
+            cluster.failEveryLease(failure, 1);
+        }
+        cluster.advanceTime(10_000_000);
+
+        assertThat(cluster.findFailure()).isEmpty();
+        assertThat(cluster.deletedKeys).containsExactly(piece.getKey());
+        assertThat(cluster.leases).map(lease -> lease.task().hasRange()).containsExactly(false);
+        cluster.failEveryLease(failure, 300);
+        assertThat(cluster.findFailure()).isPresent();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.protocol.HangTimeouts;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.time.Duration;
@@ -13,8 +14,6 @@ import java.util.function.Supplier;
  * calls, so a pause of the process does not count. Confined to the worker loop.
  */
 final class HangDetector {
-    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(30);
-    private static final Duration DEFAULT_RECORD_TIMEOUT = Duration.ofHours(6);
     private static final int SAMPLES_PER_IDLE_TIMEOUT = 10;
 
     /** The timers of a blocked program use less than a core divided by this. */
@@ -47,12 +46,8 @@ final class HangDetector {
         this.loop = loop;
         this.cpuMeter = cpuMeter;
         this.hangListener = hangListener;
-        idleTimeout = convertTimeout(start.getIdleTimeoutSeconds(), DEFAULT_IDLE_TIMEOUT);
-        recordTimeout = convertTimeout(start.getRecordTimeoutSeconds(), DEFAULT_RECORD_TIMEOUT);
-    }
-
-    private static Duration convertTimeout(double seconds, Duration defaultTimeout) {
-        return seconds > 0 ? Duration.ofMillis((long) (seconds * 1000)) : defaultTimeout;
+        idleTimeout = HangTimeouts.getIdleTimeout(start.getIdleTimeoutSeconds());
+        recordTimeout = HangTimeouts.getRecordTimeout(start.getRecordTimeoutSeconds());
     }
 
     /** Call when the attempt has made progress, or waits for something other than job code. */
