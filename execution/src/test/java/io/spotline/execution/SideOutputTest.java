@@ -187,7 +187,8 @@ class SideOutputTest {
                 pipeline -> {
                     pipeline.allowBadRecords(1, "rejects");
                     createRows(pipeline)
-                            .mapWithIndex(Row.class, (_, row) -> rejectIf(row.text().equals("row7"), row))
+                            .mapWithIndex(
+                                    Row.class, (_, row) -> rejectIf(row.text().equals("row7"), row))
                             .writeText("rows", Row::text);
                 };
 

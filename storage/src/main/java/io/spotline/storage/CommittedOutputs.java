@@ -3,8 +3,11 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps uploads, exports and jobs out of committed outputs. Reads each directory's manifest once.
@@ -12,6 +15,8 @@ import java.util.Optional;
 public final class CommittedOutputs {
     private final ObjectStore store;
     private final Map<String, Optional<OutputManifest>> manifestsByUri = new HashMap<>();
+    private final IdentityHashMap<OutputManifest, Set<String>> pathsByManifest =
+            new IdentityHashMap<>();
 
     public CommittedOutputs(ObjectStore store) {
         this.store = store;
@@ -55,13 +60,26 @@ public final class CommittedOutputs {
                     && (path.equals(OutputLayout.MANIFEST_NAME)
                             || path.startsWith(OutputLayout.S3_ATTEMPTS_DIRECTORY + "/")
                             || manifest.outputs().stream()
-                                    .anyMatch(name -> path.startsWith(name + "/")))) {
+                                    .anyMatch(name -> path.startsWith(name + "/")))
+                    && !isAddedIndex(manifest, path)) {
                 throw new OutputConflictException(
                         outputUri,
                         "it holds the committed output of job %s, which writing %s would change"
                                 .formatted(manifest.jobId(), path));
             }
         }
+    }
+
+    /** Returns whether {@code path} is an unlisted index or checksum of a listed file. */
+    private boolean isAddedIndex(OutputManifest manifest, String path) {
+        Set<String> paths =
+                pathsByManifest.computeIfAbsent(
+                        manifest,
+                        _ ->
+                                manifest.files().stream()
+                                        .map(OutputManifest.Entry::path)
+                                        .collect(Collectors.toSet()));
+        return !paths.contains(path) && IndexFiles.isIndexOfInput(path, paths);
     }
 
     private Optional<OutputManifest> findManifest(String outputUri) throws IOException {

@@ -1,7 +1,6 @@
 package io.spotline.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +39,7 @@ public final class Globs {
     private final Map<String, ListedOutput> listedOutputsByUri = new HashMap<>();
     // Objects in the directories of a committed output that its manifest does not list.
     private final Set<String> unlistedUris = new HashSet<>();
+    private final Map<String, StorageException> errorsByUri = new HashMap<>();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
@@ -88,6 +88,10 @@ public final class Globs {
         List<ObjectInfo> objects = new ArrayList<>();
         LocalInputs localInputs = new LocalInputs(store);
         for (ObjectInfo object : expansion.matches.values()) {
+            StorageException error = expansion.errorsByUri.get(object.logicalUri());
+            if (error != null) {
+                throw error;
+            }
             checkRegularFile(object);
             objects.add(
                     StorageUris.isS3Uri(object.uri())
@@ -139,7 +143,8 @@ public final class Globs {
             return;
         }
         if (pattern.isLiteral() && !isLastSegment) {
-            if (!StorageUris.isS3Uri(prefix) && Files.isSymbolicLink(StorageUris.getPath(prefix))) {
+            if (!StorageUris.isS3Uri(prefix)
+                    && UnresolvedEntries.isDanglingLink(StorageUris.getPath(prefix))) {
                 recordUnresolvedEntry(prefix);
             }
             addMatches(prefix + "/", segments[1]);
@@ -166,7 +171,8 @@ public final class Globs {
             }
             if (isLastSegment) {
                 addFile(file.getKey(), file.getValue());
-            } else if (!file.getValue().isRegularFile()) {
+            } else if (!file.getValue().isRegularFile()
+                    && new UnresolvedEntries(directoryUri, glob).mayContainMatch(file.getKey())) {
                 recordUnresolvedEntry(file.getKey());
             }
         }
@@ -210,25 +216,26 @@ public final class Globs {
         GlobPattern fileInDirectory = GlobPattern.compileGlob(directoryPrefix + "*");
         GlobPattern nestedFile = GlobPattern.compileGlob(directoryPrefix + "**");
         GlobPattern anyPath = GlobPattern.compileGlob("**");
-        listEntries(directoryUri, file)
-                .objects()
-                .forEach(
-                        (uri, object) -> {
-                            String path = uri.substring(directoryUri.length());
-                            if (file.matchesPath(path) || fileInDirectory.matchesPath(path)) {
-                                addFile(uri, object);
-                            } else if (nestedFile.matchesPath(path)) {
-                                recordNestedFile(uri, object);
-                            } else if (!object.isRegularFile() && anyPath.matchesPath(path)) {
-                                recordUnresolvedEntry(uri);
-                            }
-                        });
+        for (Map.Entry<String, ObjectInfo> entry :
+                listEntries(directoryUri, file).objects().entrySet()) {
+            String uri = entry.getKey();
+            ObjectInfo object = entry.getValue();
+            String path = uri.substring(directoryUri.length());
+            if (file.matchesPath(path) || fileInDirectory.matchesPath(path)) {
+                addFile(uri, object);
+            } else if (nestedFile.matchesPath(path)) {
+                recordNestedFile(uri, object);
+            } else if (!object.isRegularFile()
+                    && anyPath.matchesPath(path)
+                    && new UnresolvedEntries(directoryUri, glob).mayContainMatch(uri)) {
+                recordUnresolvedEntry(uri);
+            }
+        }
     }
 
-    /** The glob would continue below the local {@code uri} if that were a directory. */
+    /** The glob would continue below the local {@code uri} if that could be resolved. */
     private void recordUnresolvedEntry(String uri) {
-        if (!Files.exists(StorageUris.getPath(uri))
-                && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
+        if (names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
             omissionCausesByUri.put(
                     uri,
                     "which may be a directory, and is a dangling link or has a name that is not UTF-8");
@@ -354,27 +361,37 @@ public final class Globs {
             output = new ListedOutput(store, outputUri, manifest.get());
             listedOutputsByUri.put(outputUri, output);
         }
-        Map<String, ObjectInfo> filesByPath = output.pinFiles(pathPrefix);
+        Set<String> listedPaths = output.getPaths();
         for (String name : manifest.get().outputs()) {
             String directoryUri = outputUri + name + "/";
             listing.objects().tailMap(directoryUri).keySet().stream()
                     .takeWhile(uri -> uri.startsWith(directoryUri))
-                    .filter(uri -> !filesByPath.containsKey(uri.substring(outputUri.length())))
-                    .forEach(unlistedUris::add);
+                    .map(uri -> uri.substring(outputUri.length()))
+                    .filter(
+                            path ->
+                                    !listedPaths.contains(path)
+                                            && !IndexFiles.isIndexOfInput(path, listedPaths))
+                    .forEach(path -> unlistedUris.add(outputUri + path));
         }
-        filesByPath.forEach(
-                (path, object) -> {
-                    String uri = outputUri + path;
-                    int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
-                    if (slashIndex < 0) {
-                        listing.objects()
-                                .put(
-                                        uri,
-                                        new ObjectInfo(
-                                                object.uri(), object.length(), object.etag(), uri));
-                    } else {
-                        listing.directoryUris().add(uri.substring(0, slashIndex + 1));
-                    }
-                });
+        for (OutputManifest.Entry file : output.listFiles(pathPrefix)) {
+            String uri = outputUri + file.path();
+            int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
+            if (slashIndex < 0) {
+                listing.objects().put(uri, pinListedFile(output, file, uri));
+            } else {
+                listing.directoryUris().add(uri.substring(0, slashIndex + 1));
+            }
+        }
+    }
+
+    /** Defers the error for a damaged file until the glob has matched its {@code uri}. */
+    private ObjectInfo pinListedFile(ListedOutput output, OutputManifest.Entry file, String uri) {
+        try {
+            ObjectInfo object = output.pinFile(file);
+            return new ObjectInfo(object.uri(), object.length(), object.etag(), uri);
+        } catch (StorageException e) {
+            errorsByUri.put(uri, e);
+            return new ObjectInfo(uri, file.length(), "damaged");
+        }
     }
 }

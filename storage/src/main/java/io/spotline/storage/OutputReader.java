@@ -69,8 +69,8 @@ public final class OutputReader {
                     StorageUris.formatFileUri(directory), "it is not an empty directory");
         }
         Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest);
-        try (var staging = new StagingDirectory(LocalFiles.getParent(target), manifest, target)) {
-            staging.deleteOnShutdown();
+        try (var download = DownloadDirectory.createDirectory(LocalFiles.getParent(target));
+                var staging = download.createStagingDirectory(manifest, target)) {
             ParallelTransfers.transferFiles(
                     manifest.files(),
                     file ->
@@ -89,7 +89,7 @@ public final class OutputReader {
 
     /** Returns the objects of all files, by path. */
     Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest) throws IOException {
-        return new ListedOutput(store, outputUri, manifest).pinFiles("");
+        return new ListedOutput(store, outputUri, manifest).pinFiles();
     }
 
     /** Reads {@code object}, and returns whether it has the length and digest of {@code entry}. */

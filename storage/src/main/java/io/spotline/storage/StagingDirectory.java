@@ -1,7 +1,6 @@
 package io.spotline.storage;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -11,7 +10,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A private directory that is filled and then renamed to an output directory.
@@ -29,7 +27,6 @@ final class StagingDirectory implements AutoCloseable {
     private final OutputManifest manifest;
     private final Set<Path> directories = new LinkedHashSet<>();
     private boolean isKept;
-    private @Nullable Thread shutdownHook;
 
     /** Takes the permissions of {@code outputDirectory}, if that exists. */
     StagingDirectory(Path parentDirectory, OutputManifest manifest, Path outputDirectory)
@@ -140,27 +137,13 @@ final class StagingDirectory implements AutoCloseable {
         }
     }
 
-    private static void renameAndDelete(Path directory) throws IOException {
+    static void renameAndDelete(Path directory) throws IOException {
         Path deleted = directory.resolveSibling(".deleted-" + UUID.randomUUID());
         try {
             LocalFiles.deleteTree(Files.move(directory, deleted, StandardCopyOption.ATOMIC_MOVE));
         } catch (NoSuchFileException _) {
             // Another process or thread has published or deleted it.
         }
-    }
-
-    /** Deletes this directory if the JVM shuts down, as after SIGTERM, before {@link #close}. */
-    void deleteOnShutdown() {
-        shutdownHook =
-                new Thread(
-                        () -> {
-                            try {
-                                renameAndDelete(root);
-                            } catch (IOException e) {
-                                throw new UncheckedIOException(e);
-                            }
-                        });
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     private static boolean isStagingDirectory(Path path) {
@@ -171,13 +154,6 @@ final class StagingDirectory implements AutoCloseable {
     public void close() throws IOException {
         if (!isKept) {
             LocalFiles.deleteTree(root);
-        }
-        if (shutdownHook != null) {
-            try {
-                Runtime.getRuntime().removeShutdownHook(shutdownHook);
-            } catch (IllegalStateException _) {
-                // The shutdown has begun, and the hook is running.
-            }
         }
     }
 }

@@ -9,6 +9,7 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
+import io.spotline.storage.IndexFiles;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import java.io.BufferedInputStream;

@@ -4,6 +4,7 @@ import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
+import io.spotline.storage.IndexFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

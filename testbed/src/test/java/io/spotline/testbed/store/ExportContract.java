@@ -358,4 +358,31 @@ interface ExportContract extends AssembledFilesContract {
             assertThat(getStore().putIfAbsent(getBaseUri() + "empty", new byte[0])).isTrue();
         }
     }
+
+    @Test
+    default void requiresOnlyTheMatchedFilesOfAnExport() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        String prefix = getBaseUri() + "plain/counts/";
+        getStore().deleteObject(prefix + "part-00001.tsv");
+
+        assertThat(Globs.expandGlob(getStore(), prefix + "part-0000[02].tsv")).hasSize(2);
+        for (String glob : List.of("", "part-*", "part-00001.tsv", "**")) {
+            assertThatThrownBy(() -> Globs.expandGlob(getStore(), prefix + glob))
+                    .hasMessageContaining("is damaged");
+        }
+    }
+
+    @Test
+    default void acceptsAChecksumBesideACommittedFile(@TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        Path checksum = Files.writeString(directory.resolve("part-00000.tsv.md5"), "0");
+
+        for (String name : List.of("out/counts", "plain/counts")) {
+            DirectoryUploader.uploadDirectory(getStore(), checksum, getBaseUri() + name, _ -> {});
+
+            assertThat(Globs.expandGlob(getStore(), getBaseUri() + name + "/part-*")).hasSize(4);
+        }
+    }
 }

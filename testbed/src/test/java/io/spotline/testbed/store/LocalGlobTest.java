@@ -66,15 +66,34 @@ class LocalGlobTest {
         createFile("a/a.txt");
         createFile("c/a.txt");
         String script = "echo row > \"$(printf 'a/M\\374ller.txt')\"; mv c \"$(printf 'b\\344r')\"";
+        runScript(script);
+
+        for (String glob : List.of("a/*.txt", "a", "*/a.txt", "**/a.txt")) {
+            assertThatThrownBy(() -> expandGlob(glob)).hasMessageContaining("not UTF-8");
+        }
+    }
+
+    @Test
+    void ignoresUnresolvedEntriesThatCannotMatch() throws Exception {
+        String expected = createFile("a/a.txt");
+        createFile("c/notes.pdf");
+        Files.createSymbolicLink(directory.resolve("latest.log"), Path.of("run.log"));
+        runScript("echo row > \"$(printf 'M\\374ller.pdf')\"; mv c \"$(printf 'b\\344r')\"");
+
+        for (String glob : List.of("*/a.txt", "*/*.txt", "**/*.txt")) {
+            assertThat(expandGlob(glob)).containsExactly(expected);
+        }
+        for (String glob : List.of("*.log", "*.log/a.txt", "*/*.pdf", "**/notes.pdf", "b*")) {
+            assertThatThrownBy(() -> expandGlob(glob)).hasMessageContaining("dangling link");
+        }
+    }
+
+    private void runScript(String script) throws Exception {
         assertThat(
                         new ProcessBuilder("sh", "-c", script)
                                 .directory(directory.toFile())
                                 .start()
                                 .waitFor())
                 .isZero();
-
-        for (String glob : List.of("a/*.txt", "a", "*/a.txt", "**/a.txt")) {
-            assertThatThrownBy(() -> expandGlob(glob)).hasMessageContaining("not UTF-8");
-        }
     }
 }

@@ -1,6 +1,5 @@
-package io.spotline.execution.source;
+package io.spotline.storage;
 
-import io.spotline.storage.ObjectInfo;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,7 +38,7 @@ public final class IndexFiles {
     }
 
     /** Returns whether {@code uri} names an index or checksum of one of {@code inputUris}. */
-    static boolean isIndexOfInput(String uri, Set<String> inputUris) {
+    public static boolean isIndexOfInput(String uri, Set<String> inputUris) {
         int periodIndex = uri.lastIndexOf('.');
         String extension = uri.substring(periodIndex + 1);
         if (periodIndex < 0 || !EXTENSIONS.contains(extension)) {
