@@ -17,15 +17,20 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** File system operations with the durability and versioning of an object store. */
 public final class LocalFiles {
     private static final int MAX_DELETE_PASS_COUNT = 5;
+    private static final Pattern ETAG =
+            Pattern.compile("\"[0-9a-f]+\\.(?<size>[0-9a-f]+)\\.(?<time>[0-9a-f]{1,16})\"");
 
     private LocalFiles() {}
 
@@ -77,6 +82,24 @@ public final class LocalFiles {
                             + Long.toHexString(changeTime.to(TimeUnit.NANOSECONDS));
         }
         return Optional.of(new ObjectInfo(StorageUris.formatFileUri(file), length, etag));
+    }
+
+    /**
+     * Returns whether two ETags of {@link #findFile(Path)} have the same size and modification
+     * time. The copy's time may have been truncated to seconds, as by tar.
+     */
+    public static boolean isCopyOf(String copyEtag, String originalEtag) {
+        Matcher copy = ETAG.matcher(copyEtag);
+        Matcher original = ETAG.matcher(originalEtag);
+        if (!copy.matches()
+                || !original.matches()
+                || !copy.group("size").equals(original.group("size"))) {
+            return false;
+        }
+        long copyNanos = HexFormat.fromHexDigitsToLong(copy.group("time"));
+        long originalNanos = HexFormat.fromHexDigitsToLong(original.group("time"));
+        return copyNanos == originalNanos
+                || copyNanos == originalNanos - originalNanos % TimeUnit.SECONDS.toNanos(1);
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,10 +108,21 @@ final class S3ObjectStore implements ObjectStore {
             throws IOException {
         Objects.checkFromToIndex(startOffset, endOffset, object.length());
         // An empty range sends no GET that could detect a change.
-        if (startOffset == endOffset && !findObject(object.uri()).equals(Optional.of(object))) {
-            throw new ObjectChangedException(object.uri(), null);
+        if (startOffset == endOffset) {
+            verifyVersion(object);
         }
         return new S3ObjectStream(client, requests, object, startOffset, endOffset);
+    }
+
+    /** The store decides which ETags denote the same version. All empty versions are equal. */
+    private void verifyVersion(ObjectInfo object) throws IOException {
+        if (object.length() > 0) {
+            try (InputStream input = openRange(object, 0, 1)) {
+                var _ = input.readAllBytes();
+            }
+        } else if (findObject(object.uri()).filter(current -> current.length() == 0).isEmpty()) {
+            throw new ObjectChangedException(object.uri(), null);
+        }
     }
 
     @Override
@@ -139,16 +151,31 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public boolean putIfAbsent(String uri, byte[] content) throws IOException {
+        AtomicInteger unrefusedPutCount = new AtomicInteger();
+        try {
+            return sendConditionalPut(uri, content, unrefusedPutCount);
+        } catch (StoreAccessDeniedException e) {
+            // To the caller, a denial proves that nothing has been written.
+            throw unrefusedPutCount.get() == 0 ? e : new StoreUnavailableException(uri, e);
+        }
+    }
+
+    private boolean sendConditionalPut(String uri, byte[] content, AtomicInteger unrefusedPutCount)
+            throws IOException {
         var body = S3Uploader.Body.wrapBytes(content);
         return requests.sendWithRetries(
                 uri,
                 progress -> {
+                    unrefusedPutCount.incrementAndGet();
                     try {
                         deleter.recordVersionId(
                                 uri, uploader.sendPut(uri, body, "*", progress).versionId());
                         return true;
                     } catch (SdkException | UncheckedIOException e) {
                         int status = e instanceof S3Exception refusal ? refusal.statusCode() : 0;
+                        if (status >= 300 && status < 500) {
+                            unrefusedPutCount.decrementAndGet();
+                        }
                         if (status != 0 && status != 409 && status != 412) {
                             throw e;
                         }

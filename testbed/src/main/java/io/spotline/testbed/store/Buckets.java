@@ -71,6 +71,20 @@ final class Buckets implements AutoCloseable {
         boolean isModified() throws IOException {
             return isMounted && !LocalFiles.findFile(file).equals(Optional.of(version));
         }
+
+        /**
+         * Returns this object under the ETag {@code ifMatch} if it is a restored copy of that
+         * version. Every upload sets a precise modification time, which a mounted file can lack.
+         */
+        OpenObject resolveVersion(@Nullable String ifMatch) {
+            return isMounted || ifMatch == null || !LocalFiles.isCopyOf(version.etag(), ifMatch)
+                    ? this
+                    : new OpenObject(
+                            new ObjectInfo(version.uri(), version.length(), ifMatch),
+                            file,
+                            channel,
+                            false);
+        }
     }
 
     private final Path rootDirectory;

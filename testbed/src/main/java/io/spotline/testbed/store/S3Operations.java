@@ -123,7 +123,9 @@ final class S3Operations {
     }
 
     private S3Response getObject(S3Request request) throws IOException {
-        Buckets.OpenObject object = buckets.openObject(request.bucket(), request.key());
+        Buckets.OpenObject object =
+                buckets.openObject(request.bucket(), request.key())
+                        .resolveVersion(request.getHeader("If-Match"));
         try {
             return selectRange(request, object)
                     .setHeader("ETag", object.version().etag())

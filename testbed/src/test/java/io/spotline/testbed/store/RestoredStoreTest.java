@@ -1,26 +1,45 @@
 package io.spotline.testbed.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectInfo;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The store serves the ETags of {@link LocalFiles#findFile}. */
-class RestoredStoreTest {
-    @Test
-    @ExpectedToFail(
-            "the ETag contains the inode; see journal/bugs/restored-local-store-changes-etags.md")
-    void keepsEtagOfAnObjectThatIsRestoredFromACopy(@TempDir Path directory) throws IOException {
-        Path object = Files.writeString(directory.resolve("object"), "content");
-        Path restored = Files.copy(object, directory.resolve("restored"));
-        Files.setLastModifiedTime(restored, Files.getLastModifiedTime(object));
+/** A restored file has a new inode. {@code cp -a} keeps nanoseconds, and tar only seconds. */
+class RestoredStoreTest extends StoreServerFixture {
+    private static final String URI = "s3://data/object";
 
-        assertThat(LocalFiles.findFile(restored).orElseThrow().etag())
-                .isEqualTo(LocalFiles.findFile(object).orElseThrow().etag());
+    @ParameterizedTest
+    @CsvSource({"7, NANOS", "7, SECONDS", "0, NANOS"})
+    void servesThePinnedVersionAfterARestore(int length, ChronoUnit precision) throws IOException {
+        store.putBytes(URI, new byte[length]);
+        ObjectInfo pinned = store.headObject(URI);
+        Path file = directory.resolve("store/data/object");
+        Path copy = Files.copy(file, directory.resolve("copy"));
+        Files.setLastModifiedTime(
+                copy,
+                FileTime.from(Files.getLastModifiedTime(file).toInstant().truncatedTo(precision)));
+        Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(readVersion(pinned)).hasSize(length);
+
+        store.putBytes(URI, new byte[7]);
+        assertThatThrownBy(() -> readVersion(pinned)).isInstanceOf(ObjectChangedException.class);
+    }
+
+    private byte[] readVersion(ObjectInfo version) throws IOException {
+        try (InputStream input = store.openObject(version, 0)) {
+            return input.readAllBytes();
+        }
     }
 }
