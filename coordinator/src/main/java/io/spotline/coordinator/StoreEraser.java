@@ -11,10 +11,14 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.storage.ListPage;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +35,7 @@ public final class StoreEraser {
 
     /** Returns whether a member of the store's current group has one of {@code dataDirectories}. */
     public boolean isOwnedBy(List<Path> dataDirectories) throws IOException {
-        Optional<GroupDescriptor> group =
-                new GroupRegistry(new ClusterStore(store, layout), layout).findCurrentGroup();
+        Optional<GroupDescriptor> group = findCurrentGroup();
         for (Path path : dataDirectories) {
             try (DataDirectory directory = new DataDirectory(path)) {
                 if (group.isPresent() && directory.findGroup().equals(group)) {
@@ -41,6 +44,16 @@ public final class StoreEraser {
             }
         }
         return false;
+    }
+
+    /** Returns whether no coordinator has started since {@code coordinator recover}. */
+    public boolean isAwaitingGroup() throws IOException {
+        return store.findObject(layout.getDescriptorUri(0)).isPresent()
+                && findCurrentGroup().isEmpty();
+    }
+
+    private Optional<GroupDescriptor> findCurrentGroup() throws IOException {
+        return new GroupRegistry(new ClusterStore(store, layout), layout).findCurrentGroup();
     }
 
     /**
@@ -77,11 +90,31 @@ public final class StoreEraser {
                         .isEmpty();
     }
 
-    /** Deletes the cluster's own directories, and nothing else under the store's URI. */
-    public void deleteDirectories() throws IOException {
+    /** Deletes the cluster's objects. A user can have other files in directories of equal names. */
+    public void deleteObjects() throws IOException {
         for (String uri : layout.listDirectoryUris()) {
-            store.abortUploads(uri + "/");
-            store.deletePrefix(uri + "/");
+            store.abortUploads(uri + "/", layout::isOwnUri);
+            deleteOwnEntries(uri + "/");
+        }
+    }
+
+    private void deleteOwnEntries(String directoryUri) throws IOException {
+        ListPage entries = store.listAllPages(directoryUri, false);
+        List<String> objectUris = entries.objects().stream().map(ObjectInfo::uri).toList();
+        for (String uri : entries.directoryUris()) {
+            if (layout.isOwnUri(uri)) {
+                deleteOwnEntries(uri);
+            }
+        }
+        store.deleteObjects(objectUris.stream().filter(layout::isOwnUri).toList());
+        ListPage rest = store.listPage(directoryUri, false, null);
+        // Removes a local directory with its unlisted temporary files, and old versions on S3.
+        if (rest.objects().isEmpty()
+                && rest.directoryUris().isEmpty()
+                && (StorageUris.isS3Uri(directoryUri)
+                        || Files.isDirectory(
+                                StorageUris.getPath(directoryUri), LinkOption.NOFOLLOW_LINKS))) {
+            store.deletePrefix(directoryUri);
         }
     }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state directory of a local cluster: saved options, copies, locking and deletion. */
 class ClusterDirectoryIT {
@@ -121,7 +120,21 @@ class ClusterDirectoryIT {
     @Test
     void deletesItsObjectsInAnExternalStoreButNotThroughACopyOrAnotherCluster() throws Exception {
         Path store = Files.createDirectory(directory.resolve("store"));
-        Path foreignFile = Files.createFile(store.resolve("notes.txt"));
+        List<Path> foreignFiles =
+                Stream.of(
+                                "notes.txt",
+                                "jars/picard.jar",
+                                "jars/0/tool.jar",
+                                "checkpoints/model/1.ckpt",
+                                "groups/0/reads.fastq",
+                                "decisions/minutes.txt",
+                                "task-logs/night.log")
+                        .map(store::resolve)
+                        .toList();
+        for (Path file : foreignFiles) {
+            Files.createDirectories(file.getParent());
+            Files.createFile(file);
+        }
         startCluster("--store=store").expectExitCode(0);
         launcher.checkCommand("cluster", "down");
         copyClusterDirectory();
@@ -140,7 +153,8 @@ class ClusterDirectoryIT {
 
         launcher.checkCommand("cluster", "down", "--delete");
         try (Stream<Path> paths = Files.walk(store)) {
-            assertThat(paths.filter(Files::isRegularFile)).containsExactly(foreignFile);
+            assertThat(paths.filter(Files::isRegularFile))
+                    .containsExactlyInAnyOrderElementsOf(foreignFiles);
         }
     }
 
@@ -156,6 +170,21 @@ class ClusterDirectoryIT {
         launcher.checkCommand("cluster", "down", "--delete");
 
         assertThat(store.resolve("groups/1/descriptor")).exists();
+    }
+
+    @Test
+    void refusesToDeleteUntilTheOwnerOfTheStoreIsKnown() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        startCluster("--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        Coordinator.recoverGroup(StorageUris.formatFileUri(store));
+
+        assertThat(launcher.runCommand("cluster", "down", "--delete").expectExitCode(3).errors())
+                .contains(store.toString());
+
+        startCluster().expectExitCode(0);
+        launcher.checkCommand("cluster", "down", "--delete");
+        assertThat(store).isEmptyDirectory();
     }
 
     @Test
@@ -213,7 +242,6 @@ class ClusterDirectoryIT {
     }
 
     @Test
-    @ExpectedToFail("No later command deletes the staging directory")
     void deletesPartialDownloadAfterSigkill() throws Exception {
         Path downloads = interruptDownload(Process::destroyForcibly);
         launcher.checkCommand("get", "s3://spotline/counts", downloads.resolve("again"));

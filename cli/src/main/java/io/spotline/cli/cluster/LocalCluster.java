@@ -4,7 +4,6 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.coordinator.Coordinator;
-import io.spotline.coordinator.StoreEraser;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -13,7 +12,6 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
-import io.spotline.storage.StorageUris;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,13 +265,15 @@ public final class LocalCluster implements AutoCloseable {
     /**
      * Kills all processes and deletes all state, including the cluster's objects in its store and
      * the unpublished parts of its jobs. Other files in the directory stay.
+     *
+     * @return a description of the data that stays because another cluster may use it
      */
-    public void deleteCluster() throws IOException, InterruptedException {
+    public Optional<String> deleteCluster() throws IOException, InterruptedException {
         stopProcesses();
-        // A copy of the directory describes the same store and outputs as the original.
-        if (descriptor.wasWrittenIn(directory) && !isShadowed()) {
-            deleteStoredData();
-        }
+        Optional<String> keptData =
+                descriptor.localCoordinatorIndexes().isEmpty()
+                        ? Optional.empty()
+                        : new ClusterEraser(this, descriptor).deleteStoredData();
         for (String name :
                 List.of(
                         "disks",
@@ -285,33 +284,7 @@ public final class LocalCluster implements AutoCloseable {
                         ClusterDescriptor.FILE_NAME)) {
             LocalFiles.deleteTree(directory.resolve(name));
         }
-    }
-
-    private void deleteStoredData() throws IOException {
-        boolean hasOwnStore = descriptor.localStore() != null;
-        // The stopped store keeps each object as a file with its key as the path.
-        String storeUri =
-                hasOwnStore
-                        ? StorageUris.formatFileUri(
-                                getDiskDirectory(STORE_NAME)
-                                        .resolve(descriptor.storeUri().substring("s3://".length())))
-                        : descriptor.storeUri();
-        try (ObjectStore store = ObjectStores.createDefault()) {
-            StoreEraser eraser = new StoreEraser(store, storeUri);
-            if (eraser.isOwnedBy(
-                    IntStream.range(0, getCoordinatorAddresses().size())
-                            .mapToObj(index -> getDiskDirectory(getCoordinatorName(index)))
-                            .toList())) {
-                eraser.deleteUnpublishedParts(
-                        descriptor.storeUri(), /* includesS3Outputs= */ !hasOwnStore);
-                eraser.deleteDirectories();
-            }
-        } catch (IOException e) {
-            throw new IOException(
-                    "the cluster is stopped, but its data in %s is not deleted; repeat the command, or remove %s to leave that data: %s"
-                            .formatted(storeUri, directory, e.getMessage()),
-                    e);
-        }
+        return keptData;
     }
 
     /**

@@ -35,7 +35,7 @@ final class ClusterDownCommand implements Callable<Integer> {
         try (var _ = ClusterLock.acquireLock(directory)) {
             LocalCluster cluster = LocalCluster.attachCluster(directory);
             if (deletesState) {
-                cluster.deleteCluster();
+                cluster.deleteCluster().ifPresent(System.out::println);
                 System.out.println("stopped and deleted the cluster in " + directory);
             } else {
                 cluster.stopProcesses();

@@ -5,10 +5,24 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.StorageUris;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The names of the cluster's objects under {@code storeUri}, which has no trailing slash. */
 public record StoreLayout(String storeUri) {
+    private static final Pattern OWN_PATH =
+            Pattern.compile(
+                    "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
+                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|probe|c\\d)?");
+
+    /**
+     * Returns whether a cluster gives an object, or a directory with its final slash, this name.
+     */
+    public boolean isOwnUri(String uri) {
+        String prefix = getUri("");
+        return uri.startsWith(prefix) && OWN_PATH.matcher(uri.substring(prefix.length())).matches();
+    }
+
     public String getDecisionsUri() {
         return getUri("decisions/");
     }
