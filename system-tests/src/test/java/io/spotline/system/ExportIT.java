@@ -159,6 +159,24 @@ class ExportIT extends WorkerFaultFixture {
     }
 
     @Test
+    void refusesTheOutputOfAnUnfinishedJobAsDestination() throws Exception {
+        cluster.revokeWorkers();
+        String outputUri = BUCKET_URI + "/results/next";
+        submitJob(outputUri).expectExitCode(0);
+
+        for (String uri : List.of(outputUri + "/", outputUri + "/rows", BUCKET_URI + "/results")) {
+            assertThat(
+                            launcher.runCommand("export", TestCluster.OUTPUT_URI, uri)
+                                    .expectExitCode(3)
+                                    .errors())
+                    .contains("unfinished job");
+        }
+        launcher.runCommand("put", "rows.tsv", outputUri).expectExitCode(3);
+        launcher.checkCommand("put", "rows.tsv", BUCKET_URI + "/results");
+        launcher.checkCommand("export", jobId, outputUri + "-plain");
+    }
+
+    @Test
     void printsOnlyTheJobIdIfTheDefinitionPrints() throws Exception {
         assertThat(submitJob(BUCKET_URI + "/other").expectExitCode(0).output())
                 .matches("[0-9a-f]{16}\n");

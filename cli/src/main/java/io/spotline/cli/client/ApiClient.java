@@ -31,6 +31,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of the REST API. Refusals and timeouts are {@link CommandException}s. */
 public final class ApiClient implements AutoCloseable {
-    private static final Duration RETENTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration OPTIONAL_REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long MIN_POLL_MILLIS = 250;
     private static final long MAX_POLL_MILLIS = 2000;
 
@@ -149,7 +151,8 @@ public final class ApiClient implements AutoCloseable {
 
     /**
      * Clears the retention time of a final report unless the leader confirms it within {@link
-     * #RETENTION_TIMEOUT}. The data may have been released, and a store outage blocks the reply.
+     * #OPTIONAL_REQUEST_TIMEOUT}. The data may have been released, and a store outage blocks the
+     * reply.
      */
     public JobReport omitReleasedData(JobReport report) throws InterruptedException {
         return report.getRetainedUntilEpochSeconds() == 0 || isRetentionConfirmed(report.getJobId())
@@ -158,16 +161,29 @@ public final class ApiClient implements AutoCloseable {
     }
 
     private boolean isRetentionConfirmed(String jobId) throws InterruptedException {
-        FutureTask<RetainedJobList> request = new FutureTask<>(this::listRetainedJobs);
+        return tryRequest(this::listRetainedJobs).stream()
+                .flatMap(list -> list.getJobsList().stream())
+                .anyMatch(job -> job.getJobId().equals(jobId));
+    }
+
+    /**
+     * Returns the unfinished jobs, or none unless a leader lists them within {@link
+     * #OPTIONAL_REQUEST_TIMEOUT}.
+     */
+    public List<JobReport> findUnfinishedJobs() throws InterruptedException {
+        return tryRequest(this::listJobs).stream()
+                .flatMap(list -> list.getJobsList().stream())
+                .filter(job -> !JobStates.isTerminal(job.getState()))
+                .toList();
+    }
+
+    private static <T> Optional<T> tryRequest(Callable<T> call) throws InterruptedException {
+        FutureTask<T> request = new FutureTask<>(call);
         Thread.startVirtualThread(request);
         try {
-            return request
-                    .get(RETENTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                    .getJobsList()
-                    .stream()
-                    .anyMatch(job -> job.getJobId().equals(jobId));
+            return Optional.of(request.get(OPTIONAL_REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
         } catch (ExecutionException | TimeoutException _) {
-            return false;
+            return Optional.empty();
         } finally {
             request.cancel(true);
         }

@@ -30,7 +30,7 @@ abstract class CommittedOutputCommand implements Callable<Integer> {
             description = "Selects one of the job's outputs. Can be repeated. Default: all.")
     private List<String> outputNames = new ArrayList<>();
 
-    @Mixin private ConnectionOptions connection = new ConnectionOptions();
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
 
     abstract void readOutput(ObjectStore store, String outputUri, OutputManifest manifest)
             throws IOException, InterruptedException;

@@ -1,6 +1,7 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.display.Formats;
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputExporter;
 import io.spotline.storage.OutputManifest;
@@ -29,8 +30,11 @@ final class ExportCommand extends CommittedOutputCommand {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer cancels the task.
     void readOutput(ObjectStore store, String outputUri, OutputManifest manifest)
-            throws IOException {
+            throws IOException, InterruptedException {
         OutputExporter exporter = new OutputExporter(store, outputUri, manifest, destination);
+        String directoryUri = destination.replaceFirst("/+$", "");
+        connection.checkNotReserved(
+                directoryUri, uri -> MetadataState.areOverlapping(uri, directoryUri));
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             timer.scheduleWithFixedDelay(
                     () ->

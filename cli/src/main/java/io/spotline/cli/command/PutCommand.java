@@ -8,6 +8,7 @@ import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,9 +33,11 @@ final class PutCommand implements Callable<Integer> {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         String directoryUri = StorageUris.resolveUri(destination, Path.of(""));
         try (ObjectStore store = connection.createStore()) {
+            connection.checkNotReserved(
+                    directoryUri, outputUri -> writesInto(directoryUri, outputUri));
             List<ObjectInfo> files =
                     DirectoryUploader.uploadDirectory(store, source, directoryUri, _ -> {});
             long byteCount = files.stream().mapToLong(ObjectInfo::length).sum();
@@ -43,5 +46,12 @@ final class PutCommand implements Callable<Integer> {
                     files.size(), Formats.formatBytes((double) byteCount), directoryUri);
         }
         return ExitCode.SUCCESS.getNumber();
+    }
+
+    private boolean writesInto(String directoryUri, String outputUri) {
+        String prefix = StorageUris.joinUri(directoryUri, "");
+        return prefix.startsWith(outputUri + "/")
+                || (outputUri.startsWith(prefix)
+                        && Files.exists(source.resolve(outputUri.substring(prefix.length()))));
     }
 }

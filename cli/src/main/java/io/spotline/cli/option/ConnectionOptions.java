@@ -5,6 +5,7 @@ import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +52,29 @@ public final class ConnectionOptions {
     /** Returns a store in which {@code s3://} URIs mean what they mean to the cluster. */
     public ObjectStore createStore() throws IOException {
         return isRemote() ? ObjectStores.createDefault() : clusterOption.createStore();
+    }
+
+    /**
+     * Refuses {@code destinationUri} if it conflicts with the output URI of an unfinished job. The
+     * store can be used without a leader, so nothing is refused while none answers.
+     */
+    public void checkNotReserved(String destinationUri, Predicate<String> conflictsWithOutput)
+            throws IOException, InterruptedException {
+        List<JobReport> jobs;
+        try (ApiClient client = createClient()) {
+            jobs = client.findUnfinishedJobs();
+        } catch (IOException | IllegalArgumentException _) {
+            // The cluster is absent or stopped, or this user has only the store's credentials.
+            return;
+        }
+        for (JobReport job : jobs) {
+            if (conflictsWithOutput.test(job.getOutputUri())) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "destination=%s overlaps %s, the output of the unfinished job %s"
+                                .formatted(destinationUri, job.getOutputUri(), job.getJobId()));
+            }
+        }
     }
 
     public boolean isRemote() {
