@@ -10,3 +10,6 @@ Found by a tester (a model) in Chromium. The test is `WebPageIT.showsStoreOutage
 | `checkpoint-all` "made no decisions". | It recorded none. | It records one per checkpoint. |
 
 **Cost:** one decision per stage in the history of a `checkpoint-all` job.
+
+An independent tester (a model) of the operator's tools found it again on an idle cluster, where the list of jobs needs the store too. That list is now
+optional as well (`WebPageIT.showsStoreOutageOfAnIdleCluster`).

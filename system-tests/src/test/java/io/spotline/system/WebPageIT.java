@@ -267,7 +267,6 @@ class WebPageIT {
         browser.saveScreenshot("large-cluster");
     }
 
-    /** Returns the URL of the coordinator. */
     @Test
     void showsStoreOutageAlsoInASelectionAndAfterAReload() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, "web-page");
@@ -282,11 +281,7 @@ class WebPageIT {
             browser.evaluateExpression(
                     "(text => getSelection().setBaseAndExtent(text, 0, text, text.length))(document.querySelector('#jobs .state').firstChild)");
 
-            for (String method : List.of("GET", "HEAD", "PUT")) {
-                cluster.storeFaults.addRule(
-                        FaultRule.createRule(method, ".*", FaultRule.Action.SLOW_DOWN)
-                                .withCount(Integer.MAX_VALUE));
-            }
+            startStoreOutage(cluster);
             cluster.releaseStage(1);
 
             browser.awaitText(".figures", "unreachable");
@@ -306,6 +301,30 @@ class WebPageIT {
         }
     }
 
+    @Test
+    void showsStoreOutageOfAnIdleCluster() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "web-page");
+                Browser browser = new Browser(directory.resolve("browser"))) {
+            signIn(browser, cluster, 0);
+            browser.awaitText(".figures", "reachable");
+
+            startStoreOutage(cluster);
+
+            browser.awaitText(".figures", "unreachable");
+            browser.awaitText("body", "The jobs cannot be listed");
+            cluster.storeFaults.clearRules();
+        }
+    }
+
+    private static void startStoreOutage(TestCluster cluster) throws Exception {
+        for (String method : List.of("GET", "HEAD", "PUT")) {
+            cluster.storeFaults.addRule(
+                    FaultRule.createRule(method, ".*", FaultRule.Action.SLOW_DOWN)
+                            .withCount(Integer.MAX_VALUE));
+        }
+    }
+
+    /** Returns the URL of the coordinator. */
     private static String signIn(Browser browser, TestCluster cluster, int coordinatorIndex)
             throws Exception {
         String url = cluster.processes.getCoordinatorAddresses().get(coordinatorIndex).getApiUrl();

@@ -118,6 +118,7 @@ function createClusterView() {
   const fleetPlan = createElement("p", { id: "fleet-plan" });
   const getJobId = (job) => job.job_id;
   const jobs = createTable("jobs", JOB_COLUMNS, { emptyText: "There are no jobs.", getKey: getJobId, filterLabel: "Filter jobs" });
+  const jobsError = createElement("div", { id: "jobs-error" });
   const retainedJobs = createOptionalTable("Retained data, for --resume", "retained", RETAINED_JOB_COLUMNS, { getKey: getJobId });
   const retainedError = createElement("div", { id: "retained-error" });
   const pools = createOptionalTable("Fleet controller", "pools", POOL_COLUMNS, { getKey: (pool) => pool.pool });
@@ -129,6 +130,7 @@ function createClusterView() {
     elements: [
       createElement("h1", {}, "Cluster"),
       figures,
+      jobsError,
       createSection("Jobs", jobs.element),
       refusedProcesses.element,
       pools.element,
@@ -138,10 +140,11 @@ function createClusterView() {
       createSection("Workers", workers.element),
     ],
     async refreshView() {
-      const [cluster, jobList, retainedList] = await Promise.all([fetchClusterStatus(), fetchJson("v1/jobs"), fetchOptionalJson("v1/retained")]);
+      const [cluster, jobList, retainedList] = await Promise.all([fetchClusterStatus(), fetchOptionalJson("v1/jobs"), fetchOptionalJson("v1/retained")]);
       setChildren(figures, createClusterFigures(cluster));
       setChildren(fleetPlan, [`Plan: ${cluster.fleet_plan}`]);
-      jobs.setItems(jobList.jobs.sort(compareJobs));
+      if (jobList.body) jobs.setItems(jobList.body.jobs.sort(compareJobs));
+      setChildren(jobsError, [jobList.error && createAlert("notice", `The jobs cannot be listed: ${jobList.error.message}`)]);
       retainedJobs.setItems(retainedList.body?.jobs ?? []);
       setChildren(retainedError, [retainedList.error && createAlert("notice", `The retained data cannot be listed: ${retainedList.error.message}`)]);
       pools.setItems(cluster.pools);
