@@ -491,6 +491,7 @@ public final class ClusterScheduler implements Scheduler {
             components.lifecycle.releaseDrainedWorkers();
         }
         components.ledger.updateWorkers();
+        reconciler.shareRecomputedTimes();
         components.lineage.propagateChanges();
         components.reclaimer.evictPartitions();
         components.diskArbiter.resolveDeadlock(jobsById.values());

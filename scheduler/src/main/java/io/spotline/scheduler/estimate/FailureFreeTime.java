@@ -1,6 +1,7 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.TimeBreakdown;
 import io.spotline.protocol.message.TimelineSample;
@@ -33,9 +34,7 @@ public final class FailureFreeTime {
     public static double estimateBilledFraction(
             JobRun job, double copySecondsPerByte, long nowMicros) {
         JobReport.Builder counters = job.counters;
-        // An earlier release has not recorded fleet_slot_seconds.
-        double fleetSeconds =
-                Math.max(counters.getFleetSlotSeconds(), counters.getBilledSlotSeconds());
+        double fleetSeconds = counters.getFleetSlotSeconds();
         TimeBreakdown times = counters.getBreakdown().getTimes();
         if (fleetSeconds == 0 || job.usefulMicros == 0 || times.getEndSeconds() == 0) {
             return 1;
@@ -90,9 +89,7 @@ public final class FailureFreeTime {
                 / fleetSeconds;
     }
 
-    /**
-     * Returns the slot time of the attempts of all jobs, less what faults have added to this one.
-     */
+    /** Returns the slot time of the attempts of all jobs, less what faults have added to it. */
     private static double sumUsefulSeconds(JobRun job, TimeBreakdown times, long nowMicros) {
         // Only the leader sees the latency of messages, and only workers the time without a leader.
         double attemptSeconds =
@@ -104,11 +101,18 @@ public final class FailureFreeTime {
                 Math.min(
                         times.getSlotCount() * times.getStalledComputingSeconds(),
                         (job.usefulMicros - job.computeUsefulCpuMicros()) / 1e6);
-        return attemptSeconds
-                - job.counters.getRecomputedSeconds()
-                + job.counters.getVerificationSeconds()
-                - stalledReadSeconds
-                + times.getSlotCount() * times.getOtherWorkSeconds();
+        // A paused attempt can also be discarded later.
+        return Math.max(
+                        MIN_SECONDS,
+                        attemptSeconds
+                                - job.counters.getRecomputedSeconds()
+                                + job.counters.getVerificationSeconds()
+                                - stalledReadSeconds
+                                - job.counters.getPausedSeconds())
+                + Math.max(
+                        0,
+                        times.getSlotCount() * times.getOtherWorkSeconds()
+                                - job.counters.getOtherRecomputedSeconds());
     }
 
     /**
@@ -174,13 +178,32 @@ public final class FailureFreeTime {
     private static double estimateTailSeconds(
             StageRun stage, double workSeconds, double slotCount) {
         if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_NONE) {
-            // Idle slots would have taken parts of the tasks, of at least one record each.
+            // Idle slots would have taken parts of the tasks, of at least one record or key each.
             long recordCount = countInputRecords(stage, slotCount);
-            return recordCount == 0 ? 0 : workSeconds * Math.max(0, slotCount / recordCount - 1);
+            double maxFraction =
+                    Math.max(
+                            recordCount == 0 ? 0 : 1.0 / recordCount,
+                            estimateMaxKeyFraction(stage));
+            return workSeconds * Math.max(0, slotCount * maxFraction - 1);
         }
         return Math.max(
                 TAIL_TASK_FRACTION * stage.results.getMeanTaskMicros() / 1e6,
                 stage.results.maxTaskMicros / 1e6 - workSeconds);
+    }
+
+    /** Returns the fraction of the input that the most frequent key keeps in one slot, or 0. */
+    private static double estimateMaxKeyFraction(StageRun stage) {
+        if (stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY
+                || stage.layout.getDividedRangesCount() > 0) {
+            return 0;
+        }
+        long maxKeyBytes =
+                stage.inputs.stream()
+                        .flatMap(input -> input.results.listHeavyBuckets().stream())
+                        .mapToLong(HeavyBucket::getRawBytes)
+                        .reduce(0, Math::max);
+        long inputBytes = stage.inputs.stream().mapToLong(input -> input.results.rawBytes).sum();
+        return Math.min(1, (double) maxKeyBytes / (double) Math.max(1, inputBytes));
     }
 
     /** Stops counting at {@code maxCount}. Returns 0 for a source of files. */

@@ -3,6 +3,7 @@ package io.spotline.scheduler.report;
 import io.spotline.protocol.message.EndedAttempt;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.TimeBreakdown;
 import io.spotline.protocol.message.WorkerLoss;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.state.JobRun;
@@ -27,6 +28,7 @@ public final class ComputeReconciler {
     /** Empty unless the previous leader's workers are awaited. */
     private final Map<JobRun, InheritedCompute> inheritedComputeByJob = new LinkedHashMap<>();
 
+    private final Map<JobRun, Double> sharedSecondsByJob = new LinkedHashMap<>();
     private boolean hasUnproposedRegistration;
     private long nextProposalMicros;
 
@@ -43,11 +45,21 @@ public final class ComputeReconciler {
                 record.hasAccountedMicros() ? record.getAccountedMicros() : record.getTimeMicros());
         job.writeOffs.importMicros(record.getWrittenOffMicrosByWorkerIdMap());
         accountingByJob.put(job, record);
+        // Release 0.3.0 has not recorded fleet_slot_seconds.
+        if (job.counters.getFleetSlotSeconds() == 0 && job.counters.getBilledSlotSeconds() > 0) {
+            TimeBreakdown times = job.counters.getBreakdown().getTimes();
+            job.counters.setFleetSlotSeconds(
+                    Math.max(
+                            job.counters.getBilledSlotSeconds(),
+                            times.getSlotCount()
+                                    * (times.getEndSeconds() - times.getAbsentSeconds())));
+        }
     }
 
     /** Call once the records of earlier leaders have all been delivered. */
     public void startTakeover() {
         for (JobRun job : jobsById.values()) {
+            sharedSecondsByJob.put(job, getFaultSeconds(job));
             MetadataRecord record =
                     accountingByJob.getOrDefault(
                             job, MetadataRecord.newBuilder().setAccounting(job.counters).build());
@@ -85,6 +97,12 @@ public final class ComputeReconciler {
             @Nullable WorkerLoss loss,
             Registration registration,
             Runnable adoption) {
+        Map<JobRun, Double> recomputedSecondsByJob = new LinkedHashMap<>();
+        jobsById.values()
+                .forEach(
+                        job ->
+                                recomputedSecondsByJob.put(
+                                        job, job.counters.getRecomputedSeconds()));
         Map<JobRun, Double> adoptedSecondsByJob =
                 measureAddedSeconds(
                         loss == null ? inheritedComputeByJob.keySet() : jobsById.values(),
@@ -97,14 +115,61 @@ public final class ComputeReconciler {
             claimSeconds(adoptedSecondsByJob, registration);
             return;
         }
+        Map<JobRun, Double> acceptedSecondsByJob = new LinkedHashMap<>();
         adoptedSecondsByJob.forEach(
                 (job, seconds) -> {
+                    double rejectedSeconds =
+                            job.counters.getRecomputedSeconds()
+                                    - recomputedSecondsByJob.getOrDefault(job, 0.0);
+                    acceptedSecondsByJob.put(job, Math.max(0, seconds - rejectedSeconds));
                     long micros =
                             job.writeOffs.takeMicros(
                                     worker.id, Math.max(0, (long) (1e6 * seconds)));
                     job.addRecomputedMicros(-micros);
                     ledger.retractDiscardedMicros(job, micros);
                 });
+        addPausedSeconds(
+                worker.slotCount * (registration.getPausedMicros() / 1e6),
+                adoptedSecondsByJob.values().stream().reduce(0.0, Double::sum),
+                acceptedSecondsByJob);
+    }
+
+    /** Spreads {@code pausedSeconds} evenly over the {@code adoptedSeconds} of all jobs. */
+    private static void addPausedSeconds(
+            double pausedSeconds, double adoptedSeconds, Map<JobRun, Double> acceptedSecondsByJob) {
+        if (adoptedSeconds > 0) {
+            double pausedFraction = Math.min(1, pausedSeconds / adoptedSeconds);
+            acceptedSecondsByJob.forEach(
+                    (job, seconds) ->
+                            job.counters.setPausedSeconds(
+                                    job.counters.getPausedSeconds() + pausedFraction * seconds));
+        }
+    }
+
+    /**
+     * Adds the time that faults have cost each job since the previous call to the other jobs'
+     * counters.
+     */
+    public void shareRecomputedTimes() {
+        sharedSecondsByJob.keySet().removeIf(job -> !jobsById.containsKey(job.id));
+        Map<JobRun, Double> addedSecondsByJob = new LinkedHashMap<>();
+        for (JobRun job : jobsById.values()) {
+            addedSecondsByJob.put(
+                    job, getFaultSeconds(job) - sharedSecondsByJob.getOrDefault(job, 0.0));
+            sharedSecondsByJob.put(job, getFaultSeconds(job));
+        }
+        double totalSeconds = addedSecondsByJob.values().stream().reduce(0.0, Double::sum);
+        addedSecondsByJob.forEach(
+                (job, ownSeconds) ->
+                        job.counters.setOtherRecomputedSeconds(
+                                Math.max(
+                                        0,
+                                        job.counters.getOtherRecomputedSeconds()
+                                                + (totalSeconds - ownSeconds))));
+    }
+
+    private static double getFaultSeconds(JobRun job) {
+        return job.counters.getRecomputedSeconds() - job.counters.getVerificationSeconds();
     }
 
     /**

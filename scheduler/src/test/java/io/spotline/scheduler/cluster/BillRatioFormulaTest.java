@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.HeavyBucket;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
@@ -16,6 +20,7 @@ class BillRatioFormulaTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private long outputRecordCount = 1000;
+    private final PartitionInfo.Builder outputSizes = PartitionInfo.newBuilder();
 
     @Test
     void includesAWaitForWorkers() {
@@ -43,7 +48,7 @@ class BillRatioFormulaTest {
 
     @Test
     void addsNoTailForDivisibleTasksThatRanWholeOnAShrunkenFleet() {
-        submitDivisibleChainAndShrinkFleet();
+        submitDivisibleChainAndShrinkFleet(DivisionKind.DIVISION_KIND_BY_ORDINAL);
 
         assertFinalRatio(1);
     }
@@ -51,14 +56,87 @@ class BillRatioFormulaTest {
     @Test
     void addsTheTailOfADivisibleStageWithFewerRecordsThanSlots() {
         outputRecordCount = 2;
-        submitDivisibleChainAndShrinkFleet();
+        submitDivisibleChainAndShrinkFleet(DivisionKind.DIVISION_KIND_BY_ORDINAL);
 
         // Without failures, the stages take 2.5 s and 5 s on 4 workers.
         assertFinalRatio(20.0 / 30);
     }
 
-    private void submitDivisibleChainAndShrinkFleet() {
-        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+    @Test
+    void addsTheTailOfAStageWithAFrequentKey() {
+        outputSizes.setRawBytes(1000).addHeavyBuckets(HeavyBucket.newBuilder().setRawBytes(500));
+        submitDivisibleChainAndShrinkFleet(DivisionKind.DIVISION_KIND_BY_KEY);
+
+        // Without failures, the stages take 2.5 s and 5 s on 4 workers.
+        assertFinalRatio(20.0 / 30);
+    }
+
+    @Test
+    void includesAPauseOfTheWorker() {
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        ScriptedCluster.Lease lease = cluster.leases.getFirst();
+        TaskSpec task = lease.task();
+        cluster.startTask(lease);
+        advanceTime(TASK_MICROS);
+        cluster.removeWorker(1);
+        advanceTime(2 * TASK_MICROS);
+
+        cluster.registerWorker(
+                cluster.createRegistration(1, 1)
+                        .setPausedMicros(2 * TASK_MICROS)
+                        .addPartitions(
+                                PartitionInfo.newBuilder()
+                                        .setKey(task.getKey())
+                                        .setComputeMicros(3 * TASK_MICROS)));
+
+        assertFinalRatio(2);
+    }
+
+    @Test
+    void includesTheLostAttemptsOfAnotherJob() {
+        cluster.addWorker(1, 1);
+        cluster.priority = 1;
+        cluster.submitChain(8, 1, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.priority = 0;
+        submitChain(1);
+        cluster.startTask(cluster.leases.getFirst());
+        advanceTime(3 * TASK_MICROS);
+
+        replaceWorker();
+
+        assertFinalRatio(2);
+    }
+
+    @Test
+    void continuesAnAccountingOfConcurrentJobsWithoutTheFleetTime() {
+        cluster.addWorker(1, 1);
+        submitChain(1);
+        cluster.submitChain(8, 2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        runLease();
+        runLease();
+        cluster.records.replaceAll(
+                record ->
+                        record.hasAccounting()
+                                ? record.toBuilder()
+                                        .setAccounting(
+                                                record.getAccounting().toBuilder()
+                                                        .clearFleetSlotSeconds())
+                                        .build()
+                                : record);
+        Registration.Builder registration = cluster.createRegistration(1, 1);
+        for (long jobId : new long[] {ScriptedCluster.JOB_ID, 8}) {
+            registration.addPartitionsBuilder().getKeyBuilder().setJobId(jobId);
+        }
+
+        cluster.replaceLeader();
+        cluster.registerWorker(registration);
+
+        assertFinalRatio(1);
+    }
+
+    private void submitDivisibleChainAndShrinkFleet(DivisionKind division) {
+        cluster.division = division;
         for (int workerId = 1; workerId <= 4; workerId++) {
             cluster.addWorker(workerId, 1);
         }
@@ -155,6 +233,7 @@ class BillRatioFormulaTest {
             event.getTaskSucceededBuilder()
                     .setAttemptId(lease.task().getAttemptId())
                     .getPartitionBuilder()
+                    .mergeFrom(outputSizes.build())
                     .setKey(lease.task().getKey())
                     .setRecordCount(outputRecordCount)
                     .setComputeMicros(TASK_MICROS)

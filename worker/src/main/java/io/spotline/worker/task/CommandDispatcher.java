@@ -43,6 +43,7 @@ public final class CommandDispatcher {
     private final FetchContext context;
     private final DiskMonitor diskMonitor;
     private final RetainedFiles retainedFiles;
+    private final PauseMeter pauseMeter = new PauseMeter(System.nanoTime());
     private final Map<Long, WorkerJob> jobsById = new LinkedHashMap<>();
     private final Map<Long, TaskAttempt> attemptsById = new LinkedHashMap<>();
     private final Map<Long, PartitionTransfer> transfersById = new HashMap<>();
@@ -53,6 +54,12 @@ public final class CommandDispatcher {
         diskMonitor = new DiskMonitor(context.loop(), context.partitions(), this::listFileWriters);
         retainedFiles = new RetainedFiles(services, diskMonitor::getTemporaryBytes);
         context.loop().scheduleAction(ACTIVITY_REPORT_INTERVAL, this::reportActivity);
+        context.loop().scheduleAction(PauseMeter.TICK_INTERVAL, this::measurePauses);
+    }
+
+    private void measurePauses() {
+        pauseMeter.recordTick(System.nanoTime());
+        context.loop().scheduleAction(PauseMeter.TICK_INTERVAL, this::measurePauses);
     }
 
     private void reportActivity() {
@@ -91,6 +98,7 @@ public final class CommandDispatcher {
                 .distinct()
                 .forEach(registration::addJobIds);
         registration.addAllJobIds(retainedFiles.getJobIds());
+        registration.setPausedMicros(pauseMeter.takePausedMicros(System.nanoTime()));
         registration.setJvmOwnerJobId(services.ownership().getOwnerJobId());
         Inventories.addPartitions(registration, partitions, completedStages);
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
