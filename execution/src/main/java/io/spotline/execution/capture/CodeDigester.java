@@ -2,7 +2,6 @@ package io.spotline.execution.capture;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
@@ -13,13 +12,13 @@ import java.lang.classfile.attribute.SignatureAttribute;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -244,12 +243,14 @@ final class CodeDigester {
     private void addMembers(ClassModel model, boolean isInHierarchy) {
         String className = JobClasses.getClassName(model.thisClass());
         List<String> supertypeNames = JobClasses.listSupertypeNames(model);
-        addAnnotations(model);
         boolean isRecord = supertypeNames.contains(Record.class.getName());
         boolean exposesAllMembers = scope.exposesAllMembers();
-        if (isRecord || exposesAllMembers) {
-            model.fields().forEach(field -> addField(className, field));
-        }
+        Predicate<FieldModel> isExposedField =
+                field ->
+                        field.flags().has(AccessFlag.STATIC)
+                                ? exposesAllMembers && !field.flags().has(AccessFlag.SYNTHETIC)
+                                : exposesAllMembers || isRecord;
+        model.fields().stream().filter(isExposedField).forEach(field -> addField(className, field));
         Set<String> callbackNames = new HashSet<>(CALLBACK_NAMES);
         if (isRecord) {
             // Codecs and formats call a record's constructor and accessors.
@@ -259,7 +260,6 @@ final class CodeDigester {
                             .map(RecordAttribute::components)
                             .orElse(List.of())) {
                 callbackNames.add(component.name().stringValue());
-                addAnnotations(component);
             }
         }
         boolean canOverride =
@@ -267,19 +267,21 @@ final class CodeDigester {
                         || !(isRecord || supertypeNames.contains(Object.class.getName()))
                         || isInHierarchy
                         || model.flags().has(AccessFlag.INTERFACE);
+        Predicate<MethodModel> isExposedMethod =
+                method ->
+                        exposesAllMembers
+                                ? isExposed(className, method)
+                                : callbackNames.contains(method.methodName().stringValue())
+                                        || (canOverride && isVirtual(method));
         model.methods().stream()
-                .filter(
-                        method ->
-                                exposesAllMembers
-                                        ? isExposed(className, method)
-                                        : callbackNames.contains(method.methodName().stringValue())
-                                                || (canOverride && isVirtual(method)))
-                .sorted(Comparator.comparing(method -> getName(className, method).toString()))
-                .forEach(
-                        method -> {
-                            pendingMethods.add(getName(className, method));
-                            addAnnotations(method);
-                        });
+                .filter(isExposedMethod)
+                .forEach(method -> pendingMethods.add(getName(className, method)));
+        ClassDeclaration declaration = new ClassDeclaration(model, isExposedField, isExposedMethod);
+        hash.putLong(declaration.computeDigest());
+        // Naming a library's type, as in @Nullable, runs none of its code.
+        declaration.listPossibleClassNames().stream()
+                .filter(name -> classes.findClass(name).isPresent())
+                .forEach(this::addInstances);
     }
 
     /**
@@ -295,49 +297,18 @@ final class CodeDigester {
     }
 
     private void addField(String className, FieldModel field) {
-        if (!field.flags().has(AccessFlag.STATIC)) {
-            CharSequence signature =
-                    field.findAttribute(Attributes.signature())
-                            .map(SignatureAttribute::signature)
-                            .orElse(field.fieldType());
-            hash.putString(field.fieldName() + " " + signature).putInt(field.flags().flagsMask());
-            addAnnotations(field);
-            addSignatureInstances(signature);
-        } else if (scope.exposesAllMembers() && !field.flags().has(AccessFlag.SYNTHETIC)) {
-            MemberName name =
+        if (field.flags().has(AccessFlag.STATIC)) {
+            staticFields.add(
                     new MemberName(
                             className,
                             field.fieldName().stringValue(),
-                            field.fieldType().stringValue());
-            staticFields.add(name);
-            hash.putString(name.toString()).putInt(field.flags().flagsMask());
-            // No initializer assigns a compile-time constant.
-            field.findAttribute(Attributes.constantValue())
-                    .ifPresent(
-                            value -> hash.putString(value.constant().constantValue().toString()));
-            addAnnotations(field);
+                            field.fieldType().stringValue()));
+        } else {
+            addSignatureInstances(
+                    field.findAttribute(Attributes.signature())
+                            .map(SignatureAttribute::signature)
+                            .orElse(field.fieldType()));
         }
-    }
-
-    private void addAnnotations(AttributedElement element) {
-        String text =
-                List.of(
-                                element.findAttribute(Attributes.runtimeVisibleAnnotations())
-                                        .map(attribute -> attribute.annotations()),
-                                element.findAttribute(
-                                                Attributes.runtimeVisibleParameterAnnotations())
-                                        .map(attribute -> attribute.parameterAnnotations()),
-                                element.findAttribute(Attributes.annotationDefault())
-                                        .map(attribute -> attribute.defaultValue()))
-                        .toString();
-        hash.putString(text);
-        // A library's annotation, such as @Nullable, runs none of its code.
-        CLASS_IN_SIGNATURE
-                .matcher(text)
-                .results()
-                .map(match -> match.group(1).replace('/', '.'))
-                .filter(className -> classes.findClass(className).isPresent())
-                .forEach(this::addInstances);
     }
 
     private static boolean isVirtual(MethodModel method) {

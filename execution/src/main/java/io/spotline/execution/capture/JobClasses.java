@@ -8,6 +8,7 @@ import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.LocalVariableInfo;
 import java.lang.classfile.constantpool.ClassEntry;
@@ -104,7 +105,7 @@ final class JobClasses {
 
     /**
      * Returns the own classes that a library may use: those that it links, those with a library's
-     * supertype, and those with instance methods that no own code instantiates.
+     * supertype, and those with instance members that no own code instantiates.
      */
     List<String> listPluginClasses() {
         Set<String> instantiatedNames =
@@ -136,13 +137,16 @@ final class JobClasses {
         return !supertypeNames.contains(Job.class.getName())
                 && (supertypeNames.stream().anyMatch(this::isThirdPartyClass)
                         || (!instantiatedNames.contains(className)
-                                && hierarchy.stream()
-                                        .flatMap(model -> model.methods().stream())
-                                        .anyMatch(
-                                                method ->
-                                                        !method.flags().has(AccessFlag.STATIC)
-                                                                && !method.methodName()
-                                                                        .equalsString("<init>"))));
+                                && hierarchy.stream().anyMatch(JobClasses::hasInstanceMember)));
+    }
+
+    private static boolean hasInstanceMember(ClassModel model) {
+        return Stream.concat(
+                        model.fields().stream().map(FieldModel::flags),
+                        model.methods().stream()
+                                .filter(method -> !method.methodName().equalsString("<init>"))
+                                .map(MethodModel::flags))
+                .anyMatch(flags -> !flags.has(AccessFlag.STATIC));
     }
 
     /** Returns the direct superclass and interfaces. */

@@ -29,7 +29,9 @@ final class Lambdas {
                 if (getTag.invoke(pool, index).toString().endsWith("METHODREF")) {
                     String[] member = (String[]) getMember.invoke(pool, index);
                     // The name of the lambda's own class contains an address.
-                    if (!member[0].contains("$$Lambda") && !member[0].equals("java/lang/Object")) {
+                    if (!member[0].contains("$$Lambda")
+                            && !(member[0].equals("java/lang/Object")
+                                    && member[1].equals("<init>"))) {
                         methods.add(MemberName.fromInternalName(member[0], member[1], member[2]));
                     }
                 }

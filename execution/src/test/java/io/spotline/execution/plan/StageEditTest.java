@@ -189,6 +189,58 @@ class StageEditTest {
         assertThat(identifyStages(members, definition, "2")).doesNotContain(original);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    '' | new ArrayList<EDIT>() {} | Double | Long
+                    static class Call { int ploidy = EDIT; } | new ArrayList<Call[]>() {} | 1 | 2
+                    static class Box<L> { class Item { int ploidy = EDIT; } Object item = new Item(); } | new ArrayList<Box<Long>.Item>() {} | 1 | 2
+                    static class Box<T> { T value; } static class Call extends Box<EDIT> {} | Call.class | Double | Long
+                    static class Call { void setValues(List<EDIT> values) {} } | Call.class | Double | Long
+                    static class Call { EDIT int getDepth() { return 3; } } | Call.class | '' | public
+                    EDIT static class Call {} | Call.class | '' | protected
+                    static class Call { int ploidy = EDIT; } interface Site { void setCall(Call call); } | Site.class | 1 | 2
+                    static class Call { int ploidy = EDIT; } @Subtype(name = "DEL", value = Call.class) interface Site {} | Site.class | 1 | 2
+                    static final class Call implements Site { int ploidy = EDIT; } sealed interface Site {} | Site.class | 1 | 2
+                    static class Settings { int limit = EDIT; } | "Settings" | 1 | 2
+                    """)
+    void editOfADeclarationThatALibraryCanReadChangesTheIdentity(
+            String members, String argument, String originalText, String editedText)
+            throws Exception {
+        // Own code instantiates Call, so it does not count as a plugin of the library.
+        String allMembers =
+                """
+                @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+                @interface Subtype { String name(); Class<?> value(); }
+                """
+                        + members
+                        + (members.contains("Call")
+                                ? "static class Unused { static Object call = new Call(); }"
+                                : "");
+        String definition =
+                "pipeline.range(1).writeText(\"out\", _ -> com.vendor.library.Library.describeObject(%s));"
+                        .formatted(argument);
+        StageIdentity original = identifyStages(allMembers, definition, originalText).getFirst();
+
+        assertThat(original.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages(allMembers, definition, originalText)).containsExactly(original);
+        assertThat(identifyStages(allMembers, definition, editedText)).doesNotContain(original);
+    }
+
+    @Test
+    void referenceToAnotherMethodOfObjectChangesTheIdentity() throws Exception {
+        String definition =
+                """
+                Function<Object, Object> function = Object::EDIT;
+                pipeline.range(1).writeText("out", value -> "" + function.apply(value));
+                """;
+
+        assertThat(identifyStages("", definition, "toString"))
+                .isNotEqualTo(identifyStages("", definition, "getClass"));
+    }
+
     @Test
     void initializerOfAnUnusedClassDoesNotRun() throws Exception {
         Path marker = directory.resolve("initialized");
