@@ -15,6 +15,7 @@ import io.spotline.api.Pipeline;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.SideOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -309,6 +310,9 @@ class SideOutputTest {
                                         })
                                 .partitions())
                 .noneMatch(PartitionInfo::hasSideOutput);
+        assertThat(runJob(pipeline -> createRows(pipeline).writeTsv("rows")).partitions())
+                .map(partition -> partition.getSideOutput().toBuilder().clearTsvColumns().build())
+                .containsOnly(SideOutput.getDefaultInstance());
     }
 
     private static <T> T rejectIf(boolean isBad, T record) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.ProcessCrash;
+import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
@@ -323,6 +324,20 @@ class FailureHandlingTest {
     }
 
     @Test
+    void failsJobThatCrashesTheOnlySurvivorOnceNoReplacementIsExpected() {
+        startJob(2, 1);
+        cluster.removeWorker(1);
+
+        for (long workerId = 2; workerId < 8; workerId++) {
+            assertThat(cluster.findFailure()).isEmpty();
+            cluster.advanceTime(ARRIVAL_TIMEOUT_MICROS / 6);
+            crashWorker(workerId, workerId + 1, "host-2", List.of(cluster.leases.getFirst()));
+        }
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("System.exit(0)");
+    }
+
+    @Test
     void isolatesSuspectsOfOneCrashWithoutCountingIt() {
         cluster.addWorker(1, 2);
         cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
@@ -336,6 +351,10 @@ class FailureHandlingTest {
     }
 
     private void crashWorker(long workerId, long newWorkerId, List<Lease> suspects) {
+        crashWorker(workerId, newWorkerId, "host-" + newWorkerId, suspects);
+    }
+
+    private void crashWorker(long workerId, long newWorkerId, String host, List<Lease> suspects) {
         ProcessCrash.Builder crash =
                 ProcessCrash.newBuilder().setPreviousWorkerId(workerId).setCause("System.exit(0)");
         for (Lease lease : suspects) {
@@ -346,8 +365,10 @@ class FailureHandlingTest {
                             .setKey(lease.task().getKey()));
         }
         cluster.removeWorker(workerId);
-        cluster.registerWorker(
-                cluster.createRegistration(newWorkerId, suspects.size()).setCrash(crash));
+        Registration.Builder registration =
+                cluster.createRegistration(newWorkerId, suspects.size()).setCrash(crash);
+        registration.getPeerBuilder().setHost(host);
+        cluster.registerWorker(registration);
     }
 
     @Test
