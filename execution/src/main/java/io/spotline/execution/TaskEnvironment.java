@@ -54,9 +54,10 @@ public interface TaskEnvironment {
      * Counts {@code byteCount} bytes outside the scratch directory in the disk budget, and returns
      * the action that releases them, which may run after the attempt.
      *
+     * @param evictor runs on any thread when the disk is full, and may release the bytes
      * @throws IOException if they exceed the budget
      */
-    default Runnable reserveDiskBytes(long byteCount) throws IOException {
+    default Runnable reserveDiskBytes(long byteCount, Runnable evictor) throws IOException {
         return () -> {};
     }
 

@@ -5,9 +5,7 @@ import static io.spotline.testsupport.Conditions.TIMEOUT;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
@@ -188,55 +186,6 @@ class FailureModesIT {
 
         cluster.awaitCorrectOutput(cluster.submitGatedJob("checkpoint-all"));
         awaitNoTemporaryData();
-    }
-
-    @Test
-    void stallsOnFullFileSystemAndMovesTheWork() throws Exception {
-        assumeTrue(
-                new ProcessBuilder(
-                                        "sh",
-                                        "-c",
-                                        "unshare -Urm mount -t tmpfs none \"$0\"",
-                                        directory.toString())
-                                .start()
-                                .waitFor()
-                        == 0,
-                "needs user namespaces");
-        startCluster();
-        cluster.revokeWorkers();
-        Path disk = Files.createDirectory(directory.resolve("small-disk"));
-        // The budget is wrong on purpose, as when another program fills the disk.
-        cluster.processes
-                .getProcesses()
-                .startProcess(
-                        "small-worker",
-                        List.of(
-                                "unshare",
-                                "-Urm",
-                                "sh",
-                                "-c",
-                                "mount -t tmpfs -o size=1m none \"$0\" && exec \"$@\"",
-                                disk.toString(),
-                                Installation.getLauncher().toString(),
-                                "worker",
-                                "--cores=2",
-                                "--memory=512m",
-                                "--disk-budget=1g",
-                                "--data-directory=" + disk,
-                                "--coordinators=" + cluster.processes.formatCoordinatorAddresses(),
-                                "--credentials="
-                                        + cluster.processes.loadCredentials().getDirectory()),
-                        cluster.getStoreVariables());
-
-        String jobId = cluster.submitGatedJob("lineage");
-
-        cluster.awaitReport(
-                jobId,
-                "the job stalls on the full disk",
-                job -> job.getStallReason().contains("No space left on device"));
-        cluster.processes.startWorker(0);
-        cluster.awaitCorrectOutput(jobId);
-        assertThat(cluster.processes.getProcesses().findProcess("small-worker")).isPresent();
     }
 
     @Test

@@ -96,6 +96,11 @@ class HangingTaskIT extends WorkerFaultFixture {
                                 1,
                                 IDLE_TIMEOUT),
                         submitCommand(
+                                "exec bash -c 'for index in {1..%d}; do read -t 1 -u 3; echo waiting >&2; done 3<> <(:); cat'"
+                                        .formatted(WORK_SECONDS),
+                                1,
+                                IDLE_TIMEOUT),
+                        submitCommand(
                                 loop.formatted(WORK_SECONDS, "sleep 1; echo line"),
                                 1,
                                 RECORD_TIMEOUT));

@@ -55,7 +55,6 @@ public final class Worker implements AutoCloseable {
     private static final int LOG_MARGIN_DIVISOR = 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-    private static final double DEFAULT_DISK_SHARE = 0.8;
     private static final int SLOTS_PER_SERVER_THREAD = 4;
     private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
     private static final String OUT_OF_MEMORY_CAUSE =
@@ -99,9 +98,9 @@ public final class Worker implements AutoCloseable {
                 supervisor
                         .getPredecessor()
                         .map(predecessor -> predecessor.record().getDiskBudgetBytes())
-                        .orElse(config.diskBudgetBytes());
+                        .orElse(0L);
         if (diskBudgetBytes == 0) {
-            diskBudgetBytes = (long) (DEFAULT_DISK_SHARE * directory.getUsableBytes());
+            diskBudgetBytes = directory.computeBudgetBytes(config.diskBudgetBytes());
         }
         controlTransport = new Transport(config.credentials(), "worker-control", 1);
         loopTransport = new Transport(config.credentials(), "worker-loop", 1);

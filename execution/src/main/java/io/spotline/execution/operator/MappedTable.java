@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * A table that is too large for the heap: sorted entries in one mapped file, and the prefix, end
  * offset and checksums of each in another. Every lookup verifies what it uses. The files are
  * deleted at once, and count in the disk budget until its owner and all its tasks have released it.
+ * A full disk evicts it while no task has a view.
  */
 final class MappedTable<V>
         implements BroadcastTable.Shared<V>, BroadcastCache.Verified, BroadcastCache.Releasable {
@@ -54,8 +54,9 @@ final class MappedTable<V>
     private final long entryCount;
     private final Arena arena = Arena.ofShared();
     private final Runnable releaseDiskBytes;
-    // One for the owner, and one for each view.
-    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private int viewCount;
+    private boolean wasViewed;
+    private boolean hasOwner = true;
     private volatile boolean isDamaged;
 
     MappedTable(
@@ -104,7 +105,9 @@ final class MappedTable<V>
                         "the lookup table on disk is damaged: %s or %s is truncated"
                                 .formatted(entryFile, indexFile));
             }
-            releaseDiskBytes = environment.reserveDiskBytes(entries.byteSize() + index.byteSize());
+            releaseDiskBytes =
+                    environment.reserveDiskBytes(
+                            entries.byteSize() + index.byteSize(), this::evictIfUnused);
         } catch (IOException | RuntimeException exception) {
             arena.close();
             throw exception;
@@ -113,16 +116,44 @@ final class MappedTable<V>
 
     @Override
     public @Nullable BroadcastTable<V> openView(TaskContext task) {
-        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
-            return null;
+        synchronized (this) {
+            if (isReleased()) {
+                return null;
+            }
+            viewCount++;
+            wasViewed = true;
         }
-        task.registerResource(this::releaseResources);
+        task.registerResource(this::closeView);
         return new View(task);
     }
 
+    private synchronized void closeView() {
+        viewCount--;
+        unmapIfReleased();
+    }
+
+    /** The task that has built the table gets its view first. */
+    private synchronized void evictIfUnused() {
+        if (wasViewed && viewCount == 0) {
+            releaseResources();
+        }
+    }
+
     @Override
-    public void releaseResources() {
-        if (referenceCount.decrementAndGet() == 0) {
+    public synchronized void releaseResources() {
+        if (hasOwner) {
+            hasOwner = false;
+            unmapIfReleased();
+        }
+    }
+
+    @Override
+    public synchronized boolean isReleased() {
+        return !hasOwner && viewCount == 0;
+    }
+
+    private void unmapIfReleased() {
+        if (isReleased()) {
             arena.close();
             releaseDiskBytes.run();
         }

@@ -11,6 +11,11 @@ public final class BroadcastCache {
     /** A table that holds something which the garbage collector does not free. */
     public interface Releasable {
         void releaseResources();
+
+        /** Returns whether the table has been released or evicted, and must be built again. */
+        default boolean isReleased() {
+            return false;
+        }
     }
 
     /** A table on disk, whose readers verify it. */
@@ -43,7 +48,8 @@ public final class BroadcastCache {
                     releasable.releaseResources();
                 }
             }
-            if (slot.table == null) {
+            if (slot.table == null
+                    || (slot.table instanceof Releasable table && table.isReleased())) {
                 slot.table = buildTable.get();
             }
             return (T) slot.table;

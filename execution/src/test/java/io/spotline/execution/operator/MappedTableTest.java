@@ -32,6 +32,7 @@ class MappedTableTest {
 
     @TempDir Path directory;
     private long reservedBytes;
+    private Runnable evictor;
 
     private final KeyDefinition<Long, Long> key =
             KeyDefinition.defineLongKey(Long.class, number -> number % KEY_COUNT, true);
@@ -83,7 +84,28 @@ class MappedTableTest {
         assertThat(table.openView(createTask())).isNull();
     }
 
-    private Runnable reserveBytes(long byteCount) {
+    @Test
+    void isEvictedOnlyWithoutAViewAndThenBuiltAgain() throws Exception {
+        MappedTable<Long> table = buildTable();
+        BroadcastCache cache = new BroadcastCache();
+        cache.getTable(0, key, () -> table);
+        TaskContext task = createTask();
+        evictor.run();
+        BroadcastTable<Long> view = table.openView(task);
+        evictor.run();
+        verifyLookups(view);
+        task.endTask();
+
+        evictor.run();
+
+        assertThat(reservedBytes).isZero();
+        assertThat(cache.<Object>getTable(0, key, () -> "rebuilt")).isEqualTo("rebuilt");
+        table.releaseResources();
+        assertThat(reservedBytes).isZero();
+    }
+
+    private Runnable reserveBytes(long byteCount, Runnable evictor) {
+        this.evictor = evictor;
         reservedBytes += byteCount;
         return () -> reservedBytes -= byteCount;
     }
@@ -128,7 +150,9 @@ class MappedTableTest {
                                             case "getMemoryBudgetBytes" -> 1L << 20;
                                             case "isCancelled" -> false;
                                             case "reserveDiskBytes" ->
-                                                    reserveBytes((Long) arguments[0]);
+                                                    reserveBytes(
+                                                            (Long) arguments[0],
+                                                            (Runnable) arguments[1]);
                                             default ->
                                                     throw new UnsupportedOperationException(
                                                             method.getName());

@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final double DEFAULT_BUDGET_SHARE = 0.8;
+    private static final double MAX_BUDGET_SHARE = 0.95;
     private static final String NAME_PREFIX = "spotline-worker-";
     private static final String LOCK_FILE = "worker.lock";
 
@@ -68,8 +70,25 @@ public final class DataDirectory implements AutoCloseable {
         return root.resolve(prefix + "-" + fileCount.incrementAndGet() + suffix);
     }
 
-    public long getUsableBytes() throws IOException {
-        return Files.getFileStore(root).getUsableSpace();
+    /**
+     * Returns the disk budget for {@code configuredBytes}, where 0 selects the default. With a
+     * budget above the free space, nothing would be evicted before the file system is full.
+     */
+    public long computeBudgetBytes(long configuredBytes) throws IOException {
+        long usableBytes = Files.getFileStore(root).getUsableSpace();
+        if (configuredBytes == 0) {
+            return (long) (DEFAULT_BUDGET_SHARE * usableBytes);
+        }
+        long budgetBytes = Math.min(configuredBytes, (long) (MAX_BUDGET_SHARE * usableBytes));
+        if (budgetBytes < configuredBytes) {
+            LOG.warn(
+                    "Lowering --disk-budget={} to {} bytes, because {} has usableBytes={}",
+                    configuredBytes,
+                    budgetBytes,
+                    root,
+                    usableBytes);
+        }
+        return budgetBytes;
     }
 
     /** Deletes the directories of dead workers: those with this name pattern and a free lock. */

@@ -22,8 +22,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -62,6 +64,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Set<Long> retainedJobIds = new LinkedHashSet<>();
 
     private long retainedBytes;
+    private final Queue<Runnable> reservationEvictors = new ConcurrentLinkedQueue<>();
 
     /** A whole file, whose {@code slice} the caller must close. */
     public record IndexedFile(StoredPartition partition, PartitionFile index, FileSlice slice) {}
@@ -98,16 +101,37 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
+    /** Returns whether other programs have taken a part of the budget's free space. */
+    public boolean lacksBudgetedSpace() {
+        return directory.getRoot().toFile().getUsableSpace()
+                < budgetBytes - usedBytes.get() - retainedBytes;
+    }
+
     /** {@code evictor} frees up to the given number of used bytes, which no job needs. */
     void setCacheEvictor(LongConsumer evictor) {
         cacheEvictor = evictor;
     }
 
-    /** Deletes files that no job needs while more than {@code maxUsedBytes} are used. */
+    /** Returns the action that ends the reservation, which {@code evictor} may run. */
+    public Runnable reserveEvictableBytes(long byteCount, Runnable evictor) throws IOException {
+        reserveBytes(byteCount, 1);
+        reservationEvictors.add(evictor);
+        return () -> {
+            reservationEvictors.remove(evictor);
+            releaseBytes(byteCount);
+        };
+    }
+
+    /** Deletes cached files that are not in use while more than {@code maxUsedBytes} are used. */
     public void evictCachedFiles(long maxUsedBytes) {
         long excessBytes = usedBytes.get() - maxUsedBytes;
         if (excessBytes > 0) {
             cacheEvictor.accept(excessBytes);
+            for (Runnable evictor : reservationEvictors) {
+                if (usedBytes.get() > maxUsedBytes) {
+                    evictor.run();
+                }
+            }
         }
     }
 

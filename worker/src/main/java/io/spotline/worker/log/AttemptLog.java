@@ -74,6 +74,10 @@ public final class AttemptLog {
                 source, _ -> Secrets.redactStream(new LineStream(source), this));
     }
 
+    public synchronized long getLineCount() {
+        return lineCount;
+    }
+
     private void addLine(String source, byte[] text) {
         Line line = new Line(System.currentTimeMillis(), ++lineCount, source, text);
         headBytes += line.getCostBytes();

@@ -11,7 +11,6 @@ import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.StorageException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
-import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.log.AttemptLog;
 import io.spotline.worker.process.JobActivity;
 import io.spotline.worker.shuffle.InputFetch;
@@ -146,10 +145,8 @@ final class AttemptEnvironment implements TaskEnvironment {
     }
 
     @Override
-    public Runnable reserveDiskBytes(long byteCount) throws IOException {
-        PartitionStore partitions = services.fetchContext().partitions();
-        partitions.reserveBytes(byteCount, 1);
-        return () -> partitions.releaseBytes(byteCount);
+    public Runnable reserveDiskBytes(long byteCount, Runnable evictor) throws IOException {
+        return services.fetchContext().partitions().reserveEvictableBytes(byteCount, evictor);
     }
 
     @Override

@@ -9,9 +9,10 @@ import java.util.function.Supplier;
 
 /**
  * Decides that one attempt hangs: it has neither consumed nor emitted a record for the job's record
- * timeout, or for its idle timeout while the job used no CPU time on this worker. The CPU time is
- * the whole job's, because a task can wait for a table that another builds. Time advances only by
- * calls, so a pause of the process does not count. Confined to the worker loop.
+ * timeout, or for its idle timeout while it logged no line and the job used no CPU time on this
+ * worker. The CPU time is the whole job's, because a task can wait for a table that another builds.
+ * Time advances only by calls, so a pause of the process does not count. Confined to the worker
+ * loop.
  */
 final class HangDetector {
     private static final int SAMPLES_PER_IDLE_TIMEOUT = 10;
@@ -25,6 +26,7 @@ final class HangDetector {
     private final Supplier<Duration> cpuMeter;
     private final Consumer<String> hangListener;
     private InactivePeriod period = new InactivePeriod();
+    private long lastLogLineCount;
 
     /** The time since the attempt's last record. Its other times count from that record too. */
     private static final class InactivePeriod {
@@ -55,8 +57,12 @@ final class HangDetector {
         period = new InactivePeriod();
     }
 
-    void addInactiveTime(Duration interval) {
+    void addInactiveTime(Duration interval, long logLineCount) {
         InactivePeriod current = period;
+        if (logLineCount > lastLogLineCount) {
+            lastLogLineCount = logLineCount;
+            current.idleStartTime = Duration.ZERO;
+        }
         current.length = current.length.plus(interval);
         if (current.length.compareTo(recordTimeout) > 0) {
             hangListener.accept(

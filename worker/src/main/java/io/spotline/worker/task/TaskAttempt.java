@@ -313,7 +313,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
         } else if (findJobThread() == null) {
             hangDetector.resetTimeouts();
         } else {
-            hangDetector.addInactiveTime(interval);
+            hangDetector.addInactiveTime(interval, log.getLineCount());
         }
     }
 
@@ -560,6 +560,12 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                     failure.getKind(),
                     failure.getMessage());
         }
+        FailureKind kind =
+                failure.getKind() == FailureKind.FAILURE_KIND_TASK
+                                && TaskFailures.isOutOfSpace(failure)
+                                && services.fetchContext().partitions().lacksBudgetedSpace()
+                        ? FailureKind.FAILURE_KIND_WORKER
+                        : failure.getKind();
         cancellation.interruptThreads();
         if (phase != Phase.FETCHING) {
             loop.runBlocking(() -> DataDirectory.deleteTree(outputFile));
@@ -569,7 +575,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                         .setTaskFailed(
                                 TaskFailed.newBuilder()
                                         .setAttemptId(spec.getAttemptId())
-                                        .setKind(failure.getKind())
+                                        .setKind(kind)
                                         .setOutOfMemory(TaskFailures.isOutOfMemory(failure))
                                         .setIsExternal(TaskFailures.isExternal(failure))
                                         .setExceedsDiskBudget(

@@ -92,9 +92,12 @@ final class TaskFailures {
      * Returns whether {@code failure} is an I/O error that the job cannot have caused by itself.
      */
     static boolean isExternal(TaskFailedException failure) {
-        // The JDK has no exception class for ENOSPC.
-        return failure.getCause() instanceof StorageException
-                || failure.getFailure().getMessage().contains("No space left on device");
+        return failure.getCause() instanceof StorageException || isOutOfSpace(failure);
+    }
+
+    /** The JDK has no exception class for ENOSPC, and a command reports it on its stderr. */
+    static boolean isOutOfSpace(TaskFailedException failure) {
+        return failure.getFailure().getMessage().contains("No space left on device");
     }
 
     static boolean isOutOfMemory(Throwable failure) {
