@@ -98,7 +98,9 @@ class JobLifecycleTest extends SingleMemberFixture {
         // Jobs of this size are evicted as soon as they are cleaned.
         group.cleanupDelays = List.of(Duration.ofHours(1));
         group.stopMember(0);
-        group.startAllMembers();
+        // The scripted worker sends no heartbeat while it decodes a job, and never reconnects.
+        group.startMember(0, Duration.ofMinutes(1), CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT);
+        group.waitUntilAllMembersVote();
         int paddingBytes = SizeLimits.MAX_REQUEST_BYTES - 4096;
         int jobCount = MessageCodec.MAX_MESSAGE_BYTES / paddingBytes + 1;
         for (int index = 0; index < jobCount; index++) {

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ZoneTrafficIT {
+    private static final int SLOT_COUNT = 4;
+
     @TempDir private Path directory;
 
     @Test
@@ -47,10 +49,7 @@ class ZoneTrafficIT {
                         () -> cluster.client.getClusterStatus().getWorkersCount() == 3);
                 String outputUri = TestCluster.OUTPUT_URI + "-2";
 
-                JobReport report =
-                        cluster.awaitState(
-                                cluster.submitJob(GatedJob.class, Map.of(), outputUri),
-                                JobStates.COMPLETED);
+                JobReport report = runJobOnEverySlot(cluster, outputUri);
 
                 assertThat(cluster.readOutput(outputUri))
                         .isEqualTo(GatedJob.computeExpectedOutput());
@@ -69,5 +68,25 @@ class ZoneTrafficIT {
                 worker.waitFor();
             }
         }
+    }
+
+    /**
+     * Without the holds, the two warm workers can finish the job before the new one reads a byte.
+     */
+    private static JobReport runJobOnEverySlot(TestCluster cluster, String outputUri)
+            throws Exception {
+        long[] earlierCounts = {cluster.countAttempts(0), cluster.countAttempts(1)};
+        cluster.holdStage(0);
+        cluster.holdStage(1);
+        String jobId = cluster.submitJob(GatedJob.class, Map.of(), outputUri);
+        for (int stageIndex : new int[] {0, 1}) {
+            waitUntil(
+                    "every slot runs stage " + stageIndex,
+                    () ->
+                            cluster.countAttempts(stageIndex)
+                                    >= earlierCounts[stageIndex] + SLOT_COUNT);
+            cluster.releaseStage(stageIndex);
+        }
+        return cluster.awaitState(jobId, JobStates.COMPLETED);
     }
 }
