@@ -6,14 +6,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Copies the lines of {@code input}, slowly enough that its attempts store pieces. It writes -1
- * instead once its shutdown hook has run. The hook never returns.
+ * instead once its shutdown hook has run. On a worker, the hook never returns.
  */
 public final class DividedShutdownHookJob implements Job {
     private static final long ROW_NANOS = 50_000_000;
 
-    /** Initialized by the first row on each JVM. */
+    /** The submission also initializes this class, in the JVM of the tests. */
     private static final class Hook {
         static volatile boolean hasRun;
+        static volatile boolean hasProcessedRow;
 
         static {
             Runtime.getRuntime().addShutdownHook(new Thread(Hook::runHook));
@@ -21,7 +22,7 @@ public final class DividedShutdownHookJob implements Job {
 
         static void runHook() {
             hasRun = true;
-            while (true) {
+            while (hasProcessedRow) {
                 LockSupport.park();
             }
         }
@@ -33,6 +34,7 @@ public final class DividedShutdownHookJob implements Job {
                 .map(
                         String.class,
                         line -> {
+                            Hook.hasProcessedRow = true;
                             LockSupport.parkNanos(ROW_NANOS);
                             return Hook.hasRun ? "-1" : line;
                         })
