@@ -25,8 +25,10 @@ class UpgradeIT {
 
     @Test
     void finishesInterruptedJobAndRefusesEarlierProcesses() throws Exception {
+        // Creating the earlier release's ahead-of-time cache can take minutes.
         Launcher earlier =
                 new Launcher(directory)
+                        .setVariable("SPOTLINE_AOT", "off")
                         .setScript(
                                 Path.of(System.getProperty(INSTALLATION_PROPERTY), "bin/spotline"));
         Launcher current = new Launcher(directory);
