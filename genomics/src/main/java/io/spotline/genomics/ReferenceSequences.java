@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /**
@@ -15,7 +16,9 @@ import java.util.stream.Gatherers;
  * another order; one name with two lengths means that positions refer to different assemblies.
  */
 final class ReferenceSequences {
-    private static final int MAX_CONCURRENT_READS = 32;
+    private static final int MAX_CONCURRENT_READS = 16;
+    // A parsed header takes several times its size, so larger ones are read one at a time.
+    private static final int MAX_CONCURRENT_HEADER_BYTES = 1 << 20;
 
     private record Origin(long length, FileSplit file) {}
 
@@ -59,10 +62,12 @@ final class ReferenceSequences {
                     .gather(
                             Gatherers.mapConcurrent(
                                     MAX_CONCURRENT_READS,
-                                    file -> Map.entry(file, readReferences(reader, file))))
+                                    file -> Map.entry(file, readSmallHeader(reader, file))))
                     .forEachOrdered(
                             header ->
                                     header.getValue()
+                                            .orElseGet(
+                                                    () -> readReferences(reader, header.getKey()))
                                             .addOrigins(
                                                     header.getKey(), originsByContig, formatName));
         } catch (UncheckedIOException exception) {
@@ -71,6 +76,16 @@ final class ReferenceSequences {
         if (Thread.currentThread().isInterrupted()) {
             throw new InterruptedIOException(
                     "interrupted while comparing the headers of " + files.size() + " files");
+        }
+    }
+
+    private static Optional<ReferenceSequences> readSmallHeader(
+            HeaderReader<ReferenceSequences> reader, FileSplit file) {
+        try {
+            return Optional.of(
+                    readReferences(reader, new LimitedFile(file, MAX_CONCURRENT_HEADER_BYTES)));
+        } catch (LimitedFile.LimitException _) {
+            return Optional.empty();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.spotline.genomics;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.FileSplit;
@@ -8,15 +9,20 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ReferenceSequencesTest {
+    private static final int LARGE_HEADER_BYTES = 2 << 20;
+
     private record FirstFile(int laterFileCount) implements FileSplit {
         @Override
         public List<FileSplit> listLaterFiles() {
-            return Collections.nCopies(laterFileCount, new InMemorySplit(new byte[0], 0, 0));
+            return Collections.nCopies(
+                    laterFileCount,
+                    new InMemorySplit(new byte[LARGE_HEADER_BYTES], 0, LARGE_HEADER_BYTES));
         }
 
         @Override
@@ -67,6 +73,23 @@ class ReferenceSequencesTest {
                                 ReferenceSequences.compareLaterFiles(
                                         new FirstFile(fileCount), reader, "SamFormat"))
                 .hasMessageContaining("contig chr1 has length");
+    }
+
+    @Test
+    void readsLargeHeadersInSequence() throws IOException {
+        List<Thread> threads = new CopyOnWriteArrayList<>();
+        HeaderReader<ReferenceSequences> reader =
+                file -> {
+                    try (SplitInputStream content = file.openContent()) {
+                        content.skipNBytes(LARGE_HEADER_BYTES);
+                    }
+                    threads.add(Thread.currentThread());
+                    return new ReferenceSequences();
+                };
+
+        ReferenceSequences.compareLaterFiles(new FirstFile(3), reader, "SamFormat");
+
+        assertThat(threads).hasSize(3).containsOnly(Thread.currentThread());
     }
 
     @Test
