@@ -108,8 +108,11 @@ final class DirectoryObjectStore implements ObjectStore {
 
     /** Returns the file's current ETag, which can differ from that of {@code object}. */
     static String checkVersion(ObjectInfo object) throws IOException {
-        return LocalInputs.findEquivalentEtag(object)
-                .orElseThrow(() -> new ObjectChangedException(object.uri(), null));
+        Optional<String> etag = LocalInputs.findEquivalentEtag(object);
+        if (etag.isEmpty()) {
+            throw LocalInputs.describeChange(object);
+        }
+        return etag.get();
     }
 
     /** Like {@link #putIfAbsent}, with the bytes of {@code input}. */

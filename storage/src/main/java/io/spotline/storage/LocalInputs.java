@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,15 +13,18 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pins local input files, which others can edit in place and give their old modification time.
  *
- * <p>The ETag is {@code VERSION/LINK_COUNT/CHANGE_TIME[/XXH3]}, where {@code VERSION} is the ETag
+ * <p>The ETag is {@code VERSION/LINK_COUNT/CHANGE_TIME[/DIGEST]}, where {@code VERSION} is the ETag
  * of {@link LocalFiles#findFile}. Nobody can restore the change time, but {@code chmod} and hard
  * links also set it. A file with another change time is therefore current if it still has its
  * digest.
@@ -31,6 +35,7 @@ final class LocalInputs {
 
     private static final String SEPARATOR = "/";
     private static final int MAX_VERIFIED_VERSION_COUNT = 100_000;
+    private static final int CRC_DIGIT_COUNT = 8;
     private static final int BUFFER_BYTES = 1 << 16;
     // Pairs of a pinned and a later ETag with equal content, so that a process hashes a file once.
     private static final Set<List<String>> verifiedVersions = ConcurrentHashMap.newKeySet();
@@ -55,7 +60,7 @@ final class LocalInputs {
             remainingBytes -= version.length();
             digest = computeDigest(file);
         } else {
-            digest = findManifestDigest(file);
+            digest = findManifestDigest(file.toRealPath());
         }
         return digest == null
                 ? version
@@ -82,7 +87,7 @@ final class LocalInputs {
         }
         if (!parts.getFirst().equals(pinnedParts.getFirst())
                 || pinnedParts.size() <= parts.size()
-                || !pinnedParts.getLast().equals(computeDigest(file))) {
+                || !hasDigest(file, pinnedParts.getLast())) {
             return Optional.empty();
         }
         if (verifiedVersions.size() >= MAX_VERIFIED_VERSION_COUNT) {
@@ -91,6 +96,20 @@ final class LocalInputs {
         verifiedVersions.add(etags);
         // The digest proves nothing if the file changed while it was read.
         return findEquivalentEtag(pinned);
+    }
+
+    /** Call if {@link #findEquivalentEtag} is empty. */
+    static ObjectChangedException describeChange(ObjectInfo pinned) throws IOException {
+        boolean hasSameVersion =
+                LocalFiles.findFile(StorageUris.getPath(pinned.uri()))
+                        .filter(current -> pinned.etag().startsWith(current.etag()))
+                        .isPresent();
+        return new ObjectChangedException(
+                pinned.uri(),
+                hasSameVersion
+                        ? "; only its change time differs, which chmod, chown and a hard link also set, so repeat the job and avoid those while it runs"
+                        : "",
+                null);
     }
 
     /** The cleanup after a commit removes a hard link of each part, possibly during a later job. */
@@ -116,14 +135,30 @@ final class LocalInputs {
                     OutputManifest.findManifest(store, StorageUris.formatFileUri(directory))
                             .map(OutputManifest::files)
                             .orElse(List.of())) {
-                if (entry.xxh3() != null) {
-                    digestsByFile.put(directory.resolve(entry.path()), entry.xxh3());
-                }
+                digestsByFile.put(
+                        directory.resolve(entry.path()),
+                        entry.xxh3() != null
+                                ? entry.xxh3()
+                                : Objects.requireNonNull(entry.crc32c()));
             }
         } catch (IOException _) {
             // Without a digest, every change of the change time counts as a modification.
         }
         return digestsByFile;
+    }
+
+    /** {@code digest} is an XXH3, or the CRC-32C of a named file. */
+    private static boolean hasDigest(Path file, String digest) throws IOException {
+        if (digest.length() != CRC_DIGIT_COUNT) {
+            return digest.equals(computeDigest(file));
+        }
+        CRC32C crc = new CRC32C();
+        try (InputStream input = new CheckedInputStream(Files.newInputStream(file), crc)) {
+            input.transferTo(OutputStream.nullOutputStream());
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+        return digest.equals(HexFormat.of().toHexDigits((int) crc.getValue()));
     }
 
     /** Returns null for a deleted or unreadable file, which the task that opens it reports. */

@@ -7,6 +7,10 @@ public final class ObjectChangedException extends StorageException {
     private static final long serialVersionUID = 1;
 
     public ObjectChangedException(String uri, @Nullable Throwable cause) {
-        super(uri, uri + " was modified or deleted while it was in use", cause);
+        this(uri, "", cause);
+    }
+
+    ObjectChangedException(String uri, String messageSuffix, @Nullable Throwable cause) {
+        super(uri, uri + " was modified or deleted while it was in use" + messageSuffix, cause);
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalInputsTest {
     private final ObjectStore store = new DirectoryObjectStore();
@@ -34,7 +35,8 @@ class LocalInputsTest {
         Files.setLastModifiedTime(file, time);
 
         assertThatThrownBy(() -> store.openObject(pinned, 0))
-                .isInstanceOf(ObjectChangedException.class);
+                .isInstanceOf(ObjectChangedException.class)
+                .hasMessageContaining("hard link");
     }
 
     @Test
@@ -52,29 +54,47 @@ class LocalInputsTest {
         }
     }
 
-    @Test
-    void readsALargePartOfAnOutputAfterItsCleanup() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"xxh3", "crc32c"})
+    void readsALargePartOfAnOutputAfterItsCleanup(String algorithm) throws IOException {
         int length = Math.toIntExact(LocalInputs.MAX_HASHED_BYTES / 256);
         // This file comes first in the glob and uses all of MAX_HASHED_BYTES.
         writePrefix(directory.resolve("a"), "", LocalInputs.MAX_HASHED_BYTES);
         Path attempt = Files.write(directory.resolve(".attempt"), new byte[length]);
         Path output = directory.resolve("output");
         Files.createLink(Files.createDirectories(output.resolve("rows")).resolve("part"), attempt);
-        long digest = Hashing.xxh3_64().hashBytesToLong(new byte[length]);
+        String digest =
+                algorithm.equals("xxh3")
+                        ? HexFormat.of()
+                                .toHexDigits(Hashing.xxh3_64().hashBytesToLong(new byte[length]))
+                        : HexFormat.of().toHexDigits(Crc32c.computeCrc(new byte[length]));
         Files.writeString(
                 output.resolve(OutputLayout.MANIFEST_NAME),
                 """
                 {"format": "spotline-output", "version": 1, "jobId": "1", "commitId": "1",
                  "outputs": ["rows"],
-                 "files": [{"path": "rows/part", "object": "rows/part", "length": %d, "xxh3": "%s"}]}
+                 "files": [{"path": "rows/part", "object": "rows/part", "length": %d, "%s": "%s"}]}
                 """
-                        .formatted(length, HexFormat.of().toHexDigits(digest)));
+                        .formatted(length, algorithm, digest));
         ObjectInfo pinned =
                 Globs.expandGlob(store, directory.toUri() + "{a,output/rows/part}").getLast();
 
         Files.delete(attempt);
 
         assertThat(store.openObject(pinned, 0)).hasBinaryContent(new byte[length]);
+    }
+
+    @Test
+    @ExpectedToFail("Without a digest, a new link cannot be told from a link and an edit")
+    void readsALargeInputAfterAHardLink() throws IOException {
+        Path file = directory.resolve("input");
+        writePrefix(file, "a", LocalInputs.MAX_HASHED_BYTES + 1);
+        ObjectInfo pinned = pinFile(file);
+        Files.createLink(directory.resolve("backup"), file);
+
+        try (InputStream input = store.openObject(pinned, 0)) {
+            assertThat(input.read()).isEqualTo('a');
+        }
     }
 
     private ObjectInfo pinFile(Path file) throws IOException {
