@@ -24,6 +24,7 @@ import io.spotline.genomics.VcfOutput;
 import io.spotline.storage.LocalFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -35,9 +36,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -222,6 +225,27 @@ class ExactRecordsTest {
     }
 
     @Test
+    @ExpectedToFail("SamRecord has the text of its tags, without widths")
+    void keepsWidthOfIntegerTag() throws Exception {
+        String wideTag = "msi\1\0\0\0";
+        String content =
+                readGzip(writeBam(CONTIG + READ.strip() + "\tms:Z:abc\n"))
+                        .replace("msZabc\0", wideTag);
+        Path file = directory.resolve("wide.bam");
+        try (OutputStream stream = new GZIPOutputStream(Files.newOutputStream(file))) {
+            stream.write(content.getBytes(ISO_8859_1));
+        }
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.read(file.toString(), new BamFormat())
+                                        .toFile("a")
+                                        .write(new BamOutput(SamHeader.parseHeader(CONTIG))));
+
+        assertThat(readGzip(output.resolve("a/a.bam"))).contains(wideTag);
+    }
+
+    @Test
     void writesPseudoBinFirstInCsi() throws Exception {
         Path bam = writeBam("@SQ\tSN:c\tLN:600000000\n" + READ);
         assertThat(readIndex(bam.resolveSibling("a.bam.csi")).getInt(24)).isEqualTo(299_594);
@@ -300,6 +324,19 @@ class ExactRecordsTest {
         assertThat(readCells(output.resolve("single"))).containsExactly(values);
         assertThat(readCells(output.resolve("keyed"))).containsExactly(values);
         assertThat(readCells(output.resolve("nulls"))).containsExactly("null");
+    }
+
+    @Test
+    void readsOwnTsvThroughSymbolicLinks() throws Exception {
+        Path output =
+                runJob(pipeline -> createCells(pipeline, "", ".").toFile("a").writeTsv())
+                        .resolve("a");
+        Path staged = Files.createDirectory(directory.resolve("staged"));
+        Files.createSymbolicLink(staged.resolve("b.tsv"), output.resolve("a.tsv"));
+
+        assertThat(readCells(staged)).containsExactly("", ".");
+        assertThat(readCells(Files.createSymbolicLink(directory.resolve("latest"), output)))
+                .containsExactly("", ".");
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Expands globs to pinned objects.
@@ -57,6 +58,15 @@ public final class Globs {
      * @throws ObjectNotFoundException if only some of its alternatives exist
      */
     public static List<ObjectInfo> expandGlob(ObjectStore store, String glob) throws IOException {
+        return expandGlob(store, glob, _ -> {});
+    }
+
+    /**
+     * Also passes the URI of each S3 output around a match, with a final slash, to {@code
+     * outputListener}.
+     */
+    public static List<ObjectInfo> expandGlob(
+            ObjectStore store, String glob, Consumer<String> outputListener) throws IOException {
         Globs expansion = new Globs(store);
         // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
         // all.
@@ -85,6 +95,8 @@ public final class Globs {
                 throw new ObjectNotFoundException(prefix.getKey(), null);
             }
         }
+        expansion.manifestsByOutputUri.forEach(
+                (uri, manifest) -> manifest.ifPresent(_ -> outputListener.accept(uri)));
         List<ObjectInfo> objects = new ArrayList<>();
         LocalInputs localInputs = new LocalInputs(store);
         for (ObjectInfo object : expansion.matches.values()) {

@@ -17,7 +17,6 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.storage.CommittedOutputs;
-import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
@@ -225,9 +224,9 @@ public final class SubmissionPlanner {
     }
 
     private List<InputSplit> listInputs(String glob) throws IOException {
-        List<ObjectInfo> objects;
+        List<InputSplit> objects;
         try {
-            objects = Globs.expandGlob(store, glob);
+            objects = CommittedInputs.expandGlob(store, glob);
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {
@@ -237,7 +236,7 @@ public final class SubmissionPlanner {
         if (objects.isEmpty()) {
             throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
         }
-        return CommittedInputs.convertToSplits(store, objects);
+        return objects;
     }
 
     private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {

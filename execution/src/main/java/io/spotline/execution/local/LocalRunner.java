@@ -32,7 +32,6 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.FileLists;
-import io.spotline.storage.Globs;
 import io.spotline.storage.LocalManifests;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
@@ -216,7 +215,7 @@ public final class LocalRunner {
         List<InputSplit> objects = new ArrayList<>();
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            objects.addAll(CommittedInputs.convertToSplits(store, Globs.expandGlob(store, glob)));
+            objects.addAll(CommittedInputs.expandGlob(store, glob));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }

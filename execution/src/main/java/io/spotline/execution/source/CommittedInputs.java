@@ -2,6 +2,7 @@ package io.spotline.execution.source;
 
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
+import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputManifest;
@@ -11,29 +12,48 @@ import io.spotline.storage.TsvValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Pins, with each input file, what the manifest of a committed output records about it. */
 public final class CommittedInputs {
     private record ListedFile(long length, Optional<TsvValues> tsvValues) {}
 
     private final ObjectStore store;
+    private final Predicate<String> canBeOutput;
     private final Map<String, Map<String, ListedFile>> filesByOutputUri = new HashMap<>();
 
-    private CommittedInputs(ObjectStore store) {
+    private CommittedInputs(ObjectStore store, Predicate<String> canBeOutput) {
+        this.canBeOutput = canBeOutput;
         this.store = store;
     }
 
     /** Returns a split without a byte range for each of {@code objects}. */
     public static List<InputSplit> convertToSplits(ObjectStore store, List<ObjectInfo> objects)
             throws IOException {
-        CommittedInputs inputs = new CommittedInputs(store);
+        return new CommittedInputs(store, _ -> true).convertObjects(objects);
+    }
+
+    /**
+     * Like {@link #convertToSplits} for {@link Globs#expandGlob}, which finds the outputs on S3.
+     */
+    public static List<InputSplit> expandGlob(ObjectStore store, String glob) throws IOException {
+        Set<String> outputUris = new HashSet<>();
+        List<ObjectInfo> objects = Globs.expandGlob(store, glob, outputUris::add);
+        return new CommittedInputs(
+                        store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
+                .convertObjects(objects);
+    }
+
+    private List<InputSplit> convertObjects(List<ObjectInfo> objects) throws IOException {
         List<InputSplit> splits = new ArrayList<>();
         for (ObjectInfo object : objects) {
             InputSplit.Builder split = InputSplits.convertToSplit(object).toBuilder();
-            inputs.findFile(object)
+            findFile(object)
                     .ifPresent(
                             file -> {
                                 split.setIsCommitted(true);
@@ -56,25 +76,31 @@ public final class CommittedInputs {
 
     private Optional<ListedFile> findFile(ObjectInfo object) throws IOException {
         String uri = object.logicalUri();
-        // Saves the requests for S3 objects that are neither in a job's output nor exported parts.
-        if (StorageUris.isS3Uri(uri)
-                && uri.equals(object.uri())
-                && !StorageUris.getFileName(uri).startsWith("part-")) {
-            return Optional.empty();
+        Optional<ListedFile> file = findFile(uri, object.length());
+        if (file.isPresent() || StorageUris.isS3Uri(uri)) {
+            return file;
         }
+        return findFile(
+                StorageUris.formatFileUri(StorageUris.getPath(uri).toRealPath()), object.length());
+    }
+
+    private Optional<ListedFile> findFile(String uri, long length) throws IOException {
         // A listed path starts with the output's name, so the file's own directory has no manifest.
         for (int index = uri.indexOf('/', uri.indexOf("//") + 2);
                 index >= 0 && index < uri.lastIndexOf('/');
                 index = uri.indexOf('/', index + 1)) {
             ListedFile file = listFiles(uri.substring(0, index + 1)).get(uri.substring(index + 1));
-            if (file != null && file.length() == object.length()) {
+            if (file != null && file.length() == length) {
                 return Optional.of(file);
             }
         }
         return Optional.empty();
     }
 
-    /** Returns the files of the output by path; none if {@code outputUri} has no manifest. */
+    /**
+     * Returns the files of the output by path and by object; none if {@code outputUri} has no
+     * manifest.
+     */
     private Map<String, ListedFile> listFiles(String outputUri) throws IOException {
         Map<String, ListedFile> filesByPath = filesByOutputUri.get(outputUri);
         if (filesByPath != null) {
@@ -82,12 +108,15 @@ public final class CommittedInputs {
         }
         filesByPath = new HashMap<>();
         try {
-            OutputManifest manifest = OutputManifest.findManifest(store, outputUri).orElse(null);
+            OutputManifest manifest =
+                    canBeOutput.test(outputUri)
+                            ? OutputManifest.findManifest(store, outputUri).orElse(null)
+                            : null;
             if (manifest != null) {
                 for (OutputManifest.Entry file : manifest.files()) {
-                    filesByPath.put(
-                            file.path(),
-                            new ListedFile(file.length(), manifest.findTsvValues(file)));
+                    ListedFile listed = new ListedFile(file.length(), manifest.findTsvValues(file));
+                    filesByPath.put(file.path(), listed);
+                    filesByPath.put(file.object(), listed);
                 }
             }
         } catch (StoreAccessDeniedException _) {
