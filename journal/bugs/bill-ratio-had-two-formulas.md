@@ -16,7 +16,7 @@ An independent tester (a model) of the operator's tools then found four more:
 | --- | --- | --- |
 | Two jobs under revocations had 1.6 instead of 3.2. | The baseline included the other job's rebuilds and lost attempts. | Each job counts those in `other_recomputed_seconds`. |
 | A pause of all workers for 30 s left 1.0 instead of 2.5. | The paused attempts' slot time was accepted work. | A worker measures its pauses, and states them when it registers again. |
-| A frequent key and unreplaced losses gave 1.31 instead of 0.47. | The tail assumed that single records can be divided. | The heaviest bucket stays in one slot. |
+| A frequent key and unreplaced losses gave 1.31 instead of 0.47. | The tail assumed that single records can be divided. | The largest bucket stays in one slot. Each file now reports its own: a first attempt used the heavy buckets, which small files and runs lack. |
 | Concurrent jobs of 0.3.0 had a fraction of their ratio after an upgrade. | Their share stood in for the fleet's slot time. | The breakdown gives that time. |
 
 The [measured errors](../../docs/deadline-and-bill.md#the-forecast) are from one run of each case. `BillRatioTest` still holds the simulated ones within 5%.

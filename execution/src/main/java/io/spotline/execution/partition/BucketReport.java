@@ -22,16 +22,23 @@ public record BucketReport(int sampleStride, int taskIndex) {
 
     /** {@code rawBytesByBucket} ends with the summary bucket, which is never selected. */
     PartitionInfo.Builder describeBuckets(long[] rawBytesByBucket, long rawBytes) {
+        PartitionInfo.Builder info = PartitionInfo.newBuilder();
+        int bucketCount = rawBytesByBucket.length - 1;
+        for (int index = 0; bucketCount > 1 && index < bucketCount; index++) {
+            if (rawBytesByBucket[index] > info.getLargestBucketOrBuilder().getRawBytes()) {
+                info.getLargestBucketBuilder()
+                        .setBucketIndex(index)
+                        .setRawBytes(rawBytesByBucket[index]);
+            }
+        }
         return sampleStride == 0
-                ? PartitionInfo.newBuilder()
-                        .addAllHeavyBuckets(selectHeavyBuckets(rawBytesByBucket, rawBytes))
-                : PartitionInfo.newBuilder()
-                        .addAllSampledBucketBytes(
-                                BucketSample.selectSizes(
-                                        rawBytesByBucket,
-                                        rawBytesByBucket.length - 1,
-                                        sampleStride,
-                                        taskIndex));
+                ? info.addAllHeavyBuckets(selectHeavyBuckets(rawBytesByBucket, rawBytes))
+                : info.addAllSampledBucketBytes(
+                        BucketSample.selectSizes(
+                                rawBytesByBucket,
+                                rawBytesByBucket.length - 1,
+                                sampleStride,
+                                taskIndex));
     }
 
     private static List<HeavyBucket> selectHeavyBuckets(long[] rawBytesByBucket, long rawBytes) {

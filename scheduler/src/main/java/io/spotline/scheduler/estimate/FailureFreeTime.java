@@ -1,7 +1,6 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.DivisionKind;
-import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.TimeBreakdown;
 import io.spotline.protocol.message.TimelineSample;
@@ -199,8 +198,7 @@ public final class FailureFreeTime {
         }
         long maxKeyBytes =
                 stage.inputs.stream()
-                        .flatMap(input -> input.results.listHeavyBuckets().stream())
-                        .mapToLong(HeavyBucket::getRawBytes)
+                        .mapToLong(input -> input.results.findMaxBucketBytes())
                         .reduce(0, Math::max);
         long inputBytes = stage.inputs.stream().mapToLong(input -> input.results.rawBytes).sum();
         return Math.min(1, (double) maxKeyBytes / (double) Math.max(1, inputBytes));

@@ -257,6 +257,7 @@ public final class JobProgress {
                 StageCompleted.newBuilder()
                         .setStageIndex(stage.index)
                         .setSpilledBytes(stage.results.spilledBytes)
+                        .setMaxBucketBytes(stage.results.findMaxBucketBytes())
                         .addAllHeavyBuckets(stage.results.listHeavyBuckets());
         if (SideOutputs.isUsedBy(stage.job.submission.getGraph())) {
             record.setSideOutput(stage.results.sideOutput.sumResults());

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
@@ -23,6 +24,7 @@ public final class Piece extends Partition {
     public final InputDigests inputDigests;
 
     final List<Long> sampledBucketBytes;
+    final HeavyBucket largestBucket;
 
     /** Whether the result of a head includes this piece and its compute time. */
     public boolean isConsumed;
@@ -36,6 +38,7 @@ public final class Piece extends Partition {
         id = getId(info.getKey());
         inputDigests = info.getInputDigests();
         sampledBucketBytes = info.getSampledBucketBytesList();
+        largestBucket = info.getLargestBucket();
         range = info.hasPieceRange() ? info.getPieceRange() : null;
     }
 

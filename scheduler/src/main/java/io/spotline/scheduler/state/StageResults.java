@@ -17,6 +17,9 @@ public final class StageResults {
     private final StageRun stage;
     private final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
 
+    /** The sums of the files' largest buckets. The completion record has only their maximum. */
+    private final SortedMap<Integer, Long> largestBytesByBucket = new TreeMap<>();
+
     /**
      * The tasks whose runs cover all positions, until the stage completes. They count as results.
      */
@@ -55,6 +58,7 @@ public final class StageResults {
         maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
         addSpilledBytes(info.getSpilledBytes());
         addHeavyBuckets(info.getHeavyBucketsList());
+        addLargestBucket(info.getLargestBucket(), 1);
         addSample(partition, info.getSampledBucketBytesList(), 1);
         addFile(partition, 1);
         countResult();
@@ -106,6 +110,7 @@ public final class StageResults {
 
     private void addRun(Piece run, int sign) {
         addFile(run, sign);
+        addLargestBucket(run.largestBucket, sign);
         addSample(run, run.sampledBucketBytes, sign);
         stage.addPieceMicros(-sign * run.computeMicros);
     }
@@ -139,6 +144,8 @@ public final class StageResults {
     public void adoptTotals(StageCompleted record) {
         spilledBytes = record.getSpilledBytes();
         bucketSample = null;
+        largestBytesByBucket.clear();
+        largestBytesByBucket.put(0, record.getMaxBucketBytes());
         heavyBytesByBucket.clear();
         addHeavyBuckets(record.getHeavyBucketsList());
         if (record.hasSideOutput()) {
@@ -173,6 +180,15 @@ public final class StageResults {
                                         .setRawBytes(entry.getValue())
                                         .build())
                 .toList();
+    }
+
+    /** Returns a lower bound of the raw size of the stage's largest bucket. */
+    public long findMaxBucketBytes() {
+        return largestBytesByBucket.values().stream().reduce(0L, Math::max);
+    }
+
+    private void addLargestBucket(HeavyBucket bucket, int sign) {
+        largestBytesByBucket.merge(bucket.getBucketIndex(), sign * bucket.getRawBytes(), Long::sum);
     }
 
     private void addHeavyBuckets(List<HeavyBucket> buckets) {

@@ -64,7 +64,7 @@ class BillRatioFormulaTest {
 
     @Test
     void addsTheTailOfAStageWithAFrequentKey() {
-        outputSizes.setRawBytes(1000).addHeavyBuckets(HeavyBucket.newBuilder().setRawBytes(500));
+        outputSizes.setRawBytes(1000).setLargestBucket(HeavyBucket.newBuilder().setRawBytes(500));
         submitDivisibleChainAndShrinkFleet(DivisionKind.DIVISION_KIND_BY_KEY);
 
         // Without failures, the stages take 2.5 s and 5 s on 4 workers.
