@@ -13,6 +13,7 @@ import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.LegacyInputFormat;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.BamOutput;
+import io.spotline.genomics.MergedAlignments;
 import io.spotline.genomics.SamFormat;
 import io.spotline.genomics.SamHeader;
 import io.spotline.genomics.SamItem;
@@ -60,6 +61,27 @@ class ExactRecordsTest {
                 "read group 1");
         assertRefused(
                 new VcfFormat(), createVcf("c", 1) + createVcf("c", 2), "contig c has length 2");
+    }
+
+    @Test
+    void refusesToMergeALaterHeaderThatContradictsAnotherFile() throws Exception {
+        String definitions = "@RG\tID:2\tSM:normal\n@SQ\tSN:other\tLN:5\n";
+        writeInput("normal.sam", CONTIG + definitions + READ);
+
+        assertThat(mergeWithLaterHeader(definitions)).hasSize(3);
+        assertThatThrownBy(() -> mergeWithLaterHeader("@RG\tID:2\tSM:tumor\n"))
+                .hasMessageContaining("read group 2");
+        assertThatThrownBy(() -> mergeWithLaterHeader("@SQ\tSN:other\tLN:6\n"))
+                .hasMessageContaining("contig other");
+    }
+
+    private List<String> mergeWithLaterHeader(String laterHeader) throws Exception {
+        writeInput("tumor.sam", CONTIG + READ + laterHeader + READ);
+        return readRecords(
+                pipeline ->
+                        MergedAlignments.readFiles(pipeline, directory + "/*.sam", new SamFormat())
+                                .records()
+                                .map(String.class, read -> read.readName()));
     }
 
     @Test

@@ -25,7 +25,8 @@ public final class BedFormat extends TabularFormat<BedRecord> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<BedRecord> output) throws IOException {
-        readRecords(split, MIN_FIELD_COUNT, MAX_FIELD_COUNT, BedFormat::isHeaderLine, output);
+        readRecords(
+                split, MIN_FIELD_COUNT, MAX_FIELD_COUNT, BedFormat::isHeaderLine, _ -> {}, output);
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
         readRecords(split, _ -> {}, output);
     }
 
-    private void readRecords(
+    void readRecords(
             FileSplit split, Consumer<LineReader> visitHeaderLine, Emitter<SamRecord> output)
             throws IOException {
         if (comparesHeaders) {
@@ -91,19 +91,21 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                     if (comparesHeaders) {
                         definitions.checkLine(lines);
                     }
-                    visitHeaderLine.accept(lines);
                     return true;
                 },
+                visitHeaderLine,
                 output);
     }
 
-    private static Optional<HeaderDefinitions.Definition> findDefinition(LineReader lines) {
-        boolean isContig = Sequences.hasPrefix(lines, "@SQ\t");
-        if (!isContig && !Sequences.hasPrefix(lines, "@RG\t")) {
-            return Optional.empty();
-        }
-        SamHeaderLine line = new SamHeaderLine(lines.decodeLine().stripTrailing());
-        return isContig
+    static Optional<HeaderDefinitions.Definition> findDefinition(LineReader lines) {
+        return Sequences.hasPrefix(lines, "@SQ\t") || Sequences.hasPrefix(lines, "@RG\t")
+                ? parseDefinition(new SamHeaderLine(lines.decodeLine().stripTrailing()))
+                : Optional.empty();
+    }
+
+    /** {@code line} is an {@code @SQ} or {@code @RG} line. */
+    static Optional<HeaderDefinitions.Definition> parseDefinition(SamHeaderLine line) {
+        return line.hasType("SQ")
                 ? line.findValue("SN")
                         .flatMap(
                                 name ->

@@ -7,6 +7,7 @@ import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TabFields;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,20 +46,31 @@ abstract class TabularFormat<T> implements InputFormat<T> {
         return true;
     }
 
-    /** Rejects a record unless it has {@code minCount} to {@code maxCount} fields. */
+    /**
+     * Rejects a record unless it has {@code minCount} to {@code maxCount} fields.
+     *
+     * @param visitHeaderLine receives consecutive header lines as a whole, in the split of the
+     *     record before them
+     */
     final void readRecords(
             FileSplit split,
             int minCount,
             int maxCount,
             Predicate<LineReader> isHeaderLine,
+            Consumer<LineReader> visitHeaderLine,
             Emitter<T> output)
             throws IOException {
         try (LineReader lines = LineReader.open(split)) {
             TabFields fields = new TabFields(lines);
+            boolean ownsHeader = split.isFirst();
             while (lines.readNonBlankLine()) {
                 if (isHeaderLine.test(lines)) {
+                    if (ownsHeader) {
+                        visitHeaderLine.accept(lines);
+                    }
                     continue;
                 }
+                ownsHeader = true;
                 if (!keepsTrailingSpaces()) {
                     lines.stripTrailingSpaces();
                 }
@@ -79,6 +91,15 @@ abstract class TabularFormat<T> implements InputFormat<T> {
                     continue;
                 }
                 output.emit(record);
+            }
+            while (ownsHeader && lines.readContinuationLine()) {
+                if (lines.isBlank()) {
+                    continue;
+                }
+                if (!isHeaderLine.test(lines)) {
+                    return;
+                }
+                visitHeaderLine.accept(lines);
             }
         }
     }

@@ -96,9 +96,9 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
                     if (comparesHeaders) {
                         definitions.checkLine(lines);
                     }
-                    visitHeaderLine.accept(lines);
                     return true;
                 },
+                visitHeaderLine,
                 output);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.MalformedRecordException;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,19 @@ class HeadersTest {
                                         .map(order -> List.of(order.split(" ", -1)))
                                         .toList()))
                 .containsExactly(expected.split(" ", -1));
+    }
+
+    @Test
+    void emitsWholeLaterHeaderAtEverySplitSize() throws IOException {
+        String header = formatLines("@SQ SN:a LN:9|@SQ SN:b LN:9");
+        String laterHeader = formatLines("@HD VN:1.6|@SQ SN:a LN:9|@CO note|@SQ SN:b LN:9");
+        String read = formatLines("r 0 a 1 0 1M * 0 0 A I");
+        String text = header + read + laterHeader + read + laterHeader;
+        for (int splitBytes = 1; splitBytes <= text.length(); splitBytes++) {
+            assertThat(InMemorySplit.readRecords(new SamFormat().includeHeader(), text, splitBytes))
+                    .extracting(SamItem::header)
+                    .containsExactly(header, null, laterHeader, null, laterHeader);
+        }
     }
 
     @Test
