@@ -1,10 +1,11 @@
 package io.spotline.coordinator;
 
 import io.spotline.coordinator.leader.LeaderContext;
+import io.spotline.coordinator.leader.LeaderHandover;
 import io.spotline.coordinator.leader.LeaderService;
 import io.spotline.coordinator.leader.LeadershipMonitor;
 import io.spotline.coordinator.leader.PeerReleases;
-import io.spotline.coordinator.leader.StoreHandover;
+import io.spotline.coordinator.leader.SchedulerFailures;
 import io.spotline.coordinator.leader.WorkerEndpoint;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -129,7 +130,8 @@ public final class Coordinator implements AutoCloseable {
                                 config.autoscaling(),
                                 environment.cleanupDelays(),
                                 clock,
-                                new StoreHandover(peerClient)));
+                                new LeaderHandover(peerClient),
+                                new SchedulerFailures()));
         RaftSettings raftSettings =
                 new RaftSettings(
                         config.address(),
@@ -146,9 +148,16 @@ public final class Coordinator implements AutoCloseable {
                         peerClient,
                         leadership::signalChange);
         PeerReleases releases = new PeerReleases();
+        WorkerEndpoint workerEndpoint =
+                new WorkerEndpoint(() -> findOtherLeader(supervisor, config.address()), releases);
         CoordinatorView view =
-                new View(config.address(), supervisor, leadership, registry, releases);
-        WorkerEndpoint workerEndpoint = new WorkerEndpoint(view::findOtherLeader, releases);
+                new View(
+                        config.address(),
+                        supervisor,
+                        leadership,
+                        registry,
+                        releases,
+                        workerEndpoint);
         addResource(new RestServer(config.address(), credentials, view, jars));
         startWorkerServer(config, credentials, workerEndpoint, supervisor);
         startLoop(
@@ -244,12 +253,21 @@ public final class Coordinator implements AutoCloseable {
         }
     }
 
+    private static Optional<CoordinatorAddress> findOtherLeader(
+            MemberSupervisor supervisor, CoordinatorAddress address) {
+        return supervisor
+                .findMember()
+                .flatMap(RaftMember::findLeaderAddress)
+                .filter(leader -> !leader.equals(address));
+    }
+
     private record View(
             CoordinatorAddress address,
             MemberSupervisor supervisor,
             LeadershipMonitor leadership,
             GroupRegistry registry,
-            PeerReleases releases)
+            PeerReleases releases,
+            WorkerEndpoint workerEndpoint)
             implements CoordinatorView {
         @Override
         public Optional<LeaderService> findLeaderService() {
@@ -258,10 +276,12 @@ public final class Coordinator implements AutoCloseable {
 
         @Override
         public Optional<CoordinatorAddress> findOtherLeader() {
-            return supervisor
-                    .findMember()
-                    .flatMap(RaftMember::findLeaderAddress)
-                    .filter(leader -> !leader.equals(address));
+            return Coordinator.findOtherLeader(supervisor, address);
+        }
+
+        @Override
+        public int countConnectedWorkers() {
+            return workerEndpoint.countConnectedWorkers();
         }
 
         @Override

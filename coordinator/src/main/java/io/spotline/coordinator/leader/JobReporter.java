@@ -273,7 +273,7 @@ final class JobReporter {
                 .setJobId(Identifiers.formatId(job.getJobId()))
                 .setName(job.getDefinition().getName())
                 .setState(JobStates.STALLED)
-                .setStallReason("the scheduler is restarting")
+                .setStallReason(leader.getSchedulerStallReason())
                 .setPolicy(PolicyKind.parseName(policy).getName())
                 .setPriority(submission.getJobSubmitted().getOptions().getPriority())
                 .setOutputUri(job.getDefinition().getOutputUri())

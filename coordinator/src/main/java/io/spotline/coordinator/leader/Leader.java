@@ -3,6 +3,9 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
@@ -10,12 +13,16 @@ import io.spotline.scheduler.SchedulerEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +33,10 @@ final class Leader {
     private static final long TICK_MICROS = 50_000;
     private static final long FLUSH_POLL_MILLIS = 1000;
     private static final long ACCOUNTING_INTERVAL_MICROS = 1_000_000;
-    // Also the time in which a job that crashes every scheduler can be cancelled.
     private static final Duration SCHEDULER_RESTART_DELAY = Duration.ofSeconds(1);
+
+    /** A scheduler that runs this long after its wait for the workers ends a series of failures. */
+    private static final Duration STABLE_RUN_DURATION = Duration.ofSeconds(10);
 
     @FunctionalInterface
     interface Task {
@@ -90,7 +99,7 @@ final class Leader {
         startTask(decisions::runDeferredFlushes);
         startTask(storeProbe::runRequests);
         startTask(taskLogs::runWriter);
-        startTask(() -> context.handover().monitorStore(member, storeProbe));
+        startTask(() -> context.handover().monitorAccess(member, storeProbe, this::needsWorkers));
         startTask(() -> storeProbe.runMonitor(this::handleStoreReachability));
     }
 
@@ -107,6 +116,7 @@ final class Leader {
                         TICK_MICROS,
                         ACCOUNTING_INTERVAL_MICROS,
                         context.autoscaling());
+        Set<Long> excludedJobIds = context.schedulerFailures().getExcludedJobIds();
         SchedulerLoop newLoop =
                 new SchedulerLoop(
                         context.schedulerFactory().apply(config),
@@ -116,8 +126,10 @@ final class Leader {
                         appender,
                         decisions,
                         publisher,
-                        context.layout());
+                        context.layout(),
+                        excludedJobIds);
         startLoop(newLoop);
+        startTask(() -> awaitStableRun(newLoop, !excludedJobIds.isEmpty()));
         startTask(() -> GarbageCollector.runCollections(this, context));
         startTask(() -> RetentionService.runExpiry(this));
         decisions.runWriter(() -> newLoop.postRecords(List.of()));
@@ -172,9 +184,67 @@ final class Leader {
                     appender.proposeLogMessage(job.getJobId(), "the scheduler failed: " + e);
                 }
             }
+            context.schedulerFailures().recordFailure(e.toString(), listUndecidedJobIds());
             Thread.sleep(SCHEDULER_RESTART_DELAY);
             throw new IllegalStateException("the scheduler failed: " + e);
         }
+    }
+
+    /**
+     * Fails the job that has made earlier schedulers throw, and readmits the other excluded ones.
+     */
+    private void awaitStableRun(SchedulerLoop newLoop, boolean hasExcludedJobs)
+            throws IOException, InterruptedException {
+        Thread.sleep(context.workerTimeout().multipliedBy(2).plus(STABLE_RUN_DURATION));
+        if (newLoop.isStopped()) {
+            return;
+        }
+        SchedulerFailures failures = context.schedulerFailures();
+        OptionalLong jobId = failures.recordStableRun(listUndecidedJobIds());
+        if (jobId.isPresent() && getState().isJobUnfinished(jobId.getAsLong())) {
+            JobReport.Builder report = reporter.createReport(jobId.getAsLong()).toBuilder();
+            report.setState(JobStates.FAILED)
+                    .clearStallReason()
+                    .getFailureBuilder()
+                    .setMessage(
+                            "the scheduler fails with this job, and runs without it: "
+                                    + failures.getLastFailure());
+            appender.commitRecord(clock.createRecord(jobId.getAsLong()).setJobEnded(report));
+        }
+        if (hasExcludedJobs) {
+            throw new IllegalStateException("the scheduler lacks the jobs that were excluded");
+        }
+    }
+
+    private Stream<JobMetadata> streamUndecidedJobs() {
+        return getState().getJobs().stream()
+                .filter(
+                        job ->
+                                !job.isEnded()
+                                        && job.findRecord(RecordCase.COMMIT_DECIDED).isEmpty());
+    }
+
+    private List<Long> listUndecidedJobIds() {
+        return streamUndecidedJobs().map(JobMetadata::getJobId).toList();
+    }
+
+    /** Returns whether a job would run, or have over twice the workers, with {@code otherCount}. */
+    private boolean needsWorkers(IntSupplier otherCount) {
+        if (streamUndecidedJobs().findAny().isEmpty()) {
+            return false;
+        }
+        int workerCount = otherCount.getAsInt();
+        int ownCount = workerEndpoint.countConnectedWorkers();
+        return workerCount > 2 * ownCount
+                || streamUndecidedJobs()
+                        .mapToInt(
+                                job ->
+                                        job.getSubmission()
+                                                .getJobSubmitted()
+                                                .getOptions()
+                                                .getMinWorkerCount())
+                        .map(minCount -> minCount > 0 ? minCount : context.minWorkerCount())
+                        .anyMatch(minCount -> ownCount < minCount && minCount <= workerCount);
     }
 
     private synchronized void handleCommit(List<StateRecord> records) {
@@ -291,6 +361,10 @@ final class Leader {
 
     JobReporter getReporter() {
         return reporter;
+    }
+
+    String getSchedulerStallReason() {
+        return context.schedulerFailures().getStallReason();
     }
 
     boolean isStoreReachable() {

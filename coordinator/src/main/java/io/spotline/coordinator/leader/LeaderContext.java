@@ -29,7 +29,8 @@ public record LeaderContext(
         AutoscalingConfig autoscaling,
         List<Duration> cleanupDelays,
         ClusterClock clusterClock,
-        StoreHandover handover) {
+        LeaderHandover handover,
+        SchedulerFailures schedulerFailures) {
     public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
             List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));
 }

@@ -69,7 +69,8 @@ final class SchedulerLoop {
             RecordAppender appender,
             DecisionWriter decisions,
             JobPublisher publisher,
-            StoreLayout layout) {
+            StoreLayout layout,
+            Set<Long> excludedJobIds) {
         this.publisher = publisher;
         storeUri = layout.storeUri();
         storeIdentity = decisions.getStoreIdentity();
@@ -83,10 +84,15 @@ final class SchedulerLoop {
         feed =
                 new RecordFeed(
                         decisions,
-                        record ->
+                        record -> {
+                            if (record.hasJobEnded()
+                                    || record.hasDataReleased()
+                                    || !excludedJobIds.contains(record.getJobId())) {
                                 handleEvent(
                                         new SchedulerEvent.RecordCommitted(
-                                                relocator.relocateRecord(record))));
+                                                relocator.relocateRecord(record)));
+                            }
+                        });
         // runLoop delivers at least these records before the first registration.
         List<MetadataRecord> records =
                 state.getRecordsAfter(0).stream().map(StateRecord::getRecord).toList();
@@ -100,6 +106,10 @@ final class SchedulerLoop {
 
     LeaderMessage getInvitation() {
         return invitation;
+    }
+
+    boolean isStopped() {
+        return isStopped;
     }
 
     long getLeaderEpoch() {

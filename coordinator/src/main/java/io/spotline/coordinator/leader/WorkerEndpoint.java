@@ -12,11 +12,13 @@ import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import java.net.SocketTimeoutException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -54,6 +56,15 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
 
     void setTaskLogWriter(TaskLogWriter writer) {
         logHandler = writer::addBatch;
+    }
+
+    /** Returns the number of workers that are registered or on standby. */
+    public synchronized int countConnectedWorkers() {
+        Set<Long> workerIds = new HashSet<>(standbyWorkerIdsByConnection.values());
+        sessions.values().forEach(session -> workerIds.add(session.workerId()));
+        // The other coordinators are on standby with the id 0.
+        workerIds.remove(0L);
+        return workerIds.size();
     }
 
     /** Closes the connections of the previous scheduler. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.message.ConnectionCounts;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
@@ -52,14 +53,39 @@ public final class PeerHttpClient implements AutoCloseable {
     /** Returns whether the coordinator at {@code address} can write to the store. */
     public boolean canReachStore(CoordinatorAddress address) {
         HttpRequest request =
-                HttpRequest.newBuilder(URI.create(address.getApiUrl() + "/v1/store-probe"))
-                        .header("Authorization", "Bearer " + credentials.getApiToken())
+                createRequest(address, "/v1/store-probe")
                         .POST(HttpRequest.BodyPublishers.noBody())
                         .timeout(STORE_PROBE_TIMEOUT)
                         .build();
         return sendRequest(request)
                 .filter(reply -> reply.statusCode() == HttpURLConnection.HTTP_OK)
                 .isPresent();
+    }
+
+    /** Returns 0 if the coordinator at {@code address} gives no valid reply. */
+    public int countConnectedWorkers(CoordinatorAddress address) {
+        HttpResponse<byte[]> reply =
+                sendRequest(
+                                createRequest(address, "/v1/connections")
+                                        .timeout(STATUS_TIMEOUT)
+                                        .build())
+                        .orElse(null);
+        ConnectionCounts.Builder counts = ConnectionCounts.newBuilder();
+        if (reply != null && reply.statusCode() == HttpURLConnection.HTTP_OK) {
+            try {
+                JsonFormat.parser()
+                        .ignoringUnknownFields()
+                        .merge(new String(reply.body(), UTF_8), counts);
+            } catch (IOException e) {
+                LOG.debug("invalid reply from {}", reply.uri(), e);
+            }
+        }
+        return counts.getWorkerCount();
+    }
+
+    private HttpRequest.Builder createRequest(CoordinatorAddress address, String path) {
+        return HttpRequest.newBuilder(URI.create(address.getApiUrl() + path))
+                .header("Authorization", "Bearer " + credentials.getApiToken());
     }
 
     /** Returns empty if {@code request} gets no reply. */

@@ -19,6 +19,7 @@ import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.ConnectionCounts;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.message.ExportReport;
 import io.spotline.protocol.message.ExportRequest;
@@ -213,6 +214,15 @@ final class ApiRoutes {
                     coordinator.probeStore();
                     return Empty.getDefaultInstance();
                 });
+        addJsonRoute(
+                "GET /v1/connections",
+                "Returns the number of workers that are connected to this coordinator.",
+                null,
+                ConnectionCounts.getDescriptor(),
+                _ ->
+                        ConnectionCounts.newBuilder()
+                                .setWorkerCount(coordinator.countConnectedWorkers())
+                                .build());
         addJsonRoute(
                 "GET /health",
                 "Returns this coordinator's role, with status 503 unless it is leader or follower.",

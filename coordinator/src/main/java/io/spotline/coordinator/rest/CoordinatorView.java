@@ -17,6 +17,8 @@ public interface CoordinatorView {
 
     CoordinatorStatus getStatus();
 
+    int countConnectedWorkers();
+
     /** Returns {@code status} with the coordinators' releases and the refused processes. */
     ClusterStatus addReleases(ClusterStatus status);
 

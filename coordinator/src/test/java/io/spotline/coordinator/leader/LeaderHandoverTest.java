@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The schedule of leadership transfers, on a simulated clock. */
-class StoreHandoverTest {
+class LeaderHandoverTest {
     private static final Duration MAX_TERM_DURATION = Duration.ofMinutes(2);
 
     enum TransferOutcome {
@@ -35,12 +35,12 @@ class StoreHandoverTest {
 
     private Duration clockTime = Duration.ZERO;
     private Duration lastTransferTime = Duration.ZERO;
-    private StoreHandover handover;
+    private LeaderHandover handover;
 
     @BeforeEach
     void createHandover(@TempDir Path directory) throws IOException {
         Credentials credentials = Credentials.createBundle(directory.resolve("credentials"));
-        handover = new StoreHandover(new PeerHttpClient(credentials), () -> clockTime.toNanos());
+        handover = new LeaderHandover(new PeerHttpClient(credentials), () -> clockTime.toNanos());
     }
 
     @ParameterizedTest
@@ -76,12 +76,12 @@ class StoreHandoverTest {
     }
 
     private void runTerm(TransferOutcome outcome) {
-        assertThatThrownBy(() -> handover.monitorStore(new TermWithoutStore(outcome)))
+        assertThatThrownBy(() -> handover.monitorAccess(new TermWithoutStore(outcome)))
                 .isInstanceOf(InterruptedException.class);
     }
 
     /** Ends when the leadership has moved, or after {@link #MAX_TERM_DURATION}. */
-    private final class TermWithoutStore implements StoreHandover.LeaderTerm {
+    private final class TermWithoutStore implements LeaderHandover.LeaderTerm {
         private final TransferOutcome outcome;
         private final Duration endTime = clockTime.plus(MAX_TERM_DURATION);
         private boolean isLeading = true;
@@ -96,11 +96,6 @@ class StoreHandoverTest {
                 throw new InterruptedException();
             }
             clockTime = clockTime.plus(duration);
-        }
-
-        @Override
-        public boolean isStoreReachable() {
-            return false;
         }
 
         @Override

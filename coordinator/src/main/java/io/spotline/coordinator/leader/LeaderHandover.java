@@ -7,13 +7,17 @@ import io.spotline.protocol.message.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Transfers the leadership to a follower that can reach the store while the leader cannot. */
-public final class StoreHandover {
-    private static final Logger LOG = LoggerFactory.getLogger(StoreHandover.class);
+/**
+ * Transfers the leadership to a follower that reaches the store or workers that the leader lacks.
+ */
+public final class LeaderHandover {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderHandover.class);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     // After an outage of the store itself, the leader's retry backoff can outlast a follower's.
     private static final int REQUIRED_CHECK_COUNT = 4;
@@ -26,9 +30,7 @@ public final class StoreHandover {
     interface LeaderTerm {
         void sleep(Duration duration) throws InterruptedException;
 
-        boolean isStoreReachable();
-
-        /** Returns a follower that can reach the store. */
+        /** Returns a follower that reaches the store, and has what this member lacks. */
         Optional<String> findSuccessorId();
 
         void transferLeadership(String successorId) throws IOException;
@@ -41,38 +43,43 @@ public final class StoreHandover {
     private volatile long nextHandoverNanos;
     private volatile long backoffNanos;
 
-    public StoreHandover(PeerHttpClient peerClient) {
+    public LeaderHandover(PeerHttpClient peerClient) {
         this(peerClient, System::nanoTime);
     }
 
-    StoreHandover(PeerHttpClient peerClient, LongSupplier nanoClock) {
+    LeaderHandover(PeerHttpClient peerClient, LongSupplier nanoClock) {
         this.peerClient = peerClient;
         this.nanoClock = nanoClock;
         nextHandoverNanos = nanoClock.getAsLong();
     }
 
-    /** Runs until the thread is interrupted. */
-    void monitorStore(RaftMember member, StoreProbe probe) throws InterruptedException {
-        monitorStore(new RaftLeaderTerm(member, probe, peerClient));
+    /**
+     * Runs until the thread is interrupted. {@code needsWorkers} tests a follower's worker count.
+     */
+    void monitorAccess(RaftMember member, StoreProbe probe, Predicate<IntSupplier> needsWorkers)
+            throws InterruptedException {
+        monitorAccess(new RaftLeaderTerm(member, probe, needsWorkers, peerClient));
     }
 
-    void monitorStore(LeaderTerm term) throws InterruptedException {
+    void monitorAccess(LeaderTerm term) throws InterruptedException {
         int checkCount = 0;
         while (true) {
             term.sleep(CHECK_INTERVAL);
             Optional<String> successorId =
-                    term.isStoreReachable() || nanoClock.getAsLong() - nextHandoverNanos < 0
+                    nanoClock.getAsLong() - nextHandoverNanos < 0
                             ? Optional.empty()
                             : term.findSuccessorId();
             checkCount = successorId.isPresent() ? checkCount + 1 : 0;
-            if (checkCount >= REQUIRED_CHECK_COUNT && !term.isStoreReachable()) {
+            if (checkCount >= REQUIRED_CHECK_COUNT) {
                 transferLeadership(term, successorId.orElseThrow());
             }
         }
     }
 
     private void transferLeadership(LeaderTerm term, String successorId) {
-        LOG.warn("member {} can reach the store; transferring the leadership to it", successorId);
+        LOG.warn(
+                "member {} reaches the store or workers that this member lacks; transferring the leadership to it",
+                successorId);
         boolean isRepetition = nanoClock.getAsLong() - nextHandoverNanos < MAX_BACKOFF.toNanos();
         backoffNanos =
                 Math.clamp(
@@ -90,16 +97,25 @@ public final class StoreHandover {
         }
     }
 
-    private record RaftLeaderTerm(RaftMember member, StoreProbe probe, PeerHttpClient peerClient)
+    private record RaftLeaderTerm(
+            RaftMember member,
+            StoreProbe probe,
+            Predicate<IntSupplier> needsWorkers,
+            PeerHttpClient peerClient)
             implements LeaderTerm {
         @Override
         public void sleep(Duration duration) throws InterruptedException {
             Thread.sleep(duration);
         }
 
-        @Override
-        public boolean isStoreReachable() {
-            return probe.isReachable();
+        private boolean isSuccessor(CoordinatorAddress address) {
+            if (needsWorkers.test(() -> peerClient.countConnectedWorkers(address))) {
+                return peerClient.canReachStore(address);
+            }
+            // An outage of the store itself can end during the request.
+            return !probe.isReachable()
+                    && peerClient.canReachStore(address)
+                    && !probe.isReachable();
         }
 
         @Override
@@ -108,7 +124,7 @@ public final class StoreHandover {
                     .filter(status -> status.getRole().equals("follower"))
                     .filter(
                             status ->
-                                    peerClient.canReachStore(
+                                    isSuccessor(
                                             CoordinatorAddress.parseAddress(
                                                     status.getApiAddress())))
                     .map(CoordinatorStatus::getCoordinatorId)

@@ -1,0 +1,57 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.JobStates;
+import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.cluster.ClusterScheduler;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Test;
+
+/** A job that makes every scheduler throw does not block the other jobs. */
+class SchedulerFailureTest extends SingleMemberFixture {
+    @Test
+    void failsOnlyTheJobWithWhichTheSchedulerThrows() throws Exception {
+        String validJobId = group.submitJob("valid");
+        String faultyJobId = group.submitJob("faulty");
+        group.stopMember(0);
+        group.schedulerFactory = config -> injectFailure(new ClusterScheduler(config), faultyJobId);
+        group.startAllMembers();
+
+        waitUntil(
+                "the job is excluded",
+                () -> group.getJob(faultyJobId).getStallReason().contains("injected failure"));
+
+        assertThat(group.waitForJobEnd(faultyJobId).getFailure().getMessage())
+                .contains("the scheduler fails", "injected failure");
+        waitUntil(
+                "no job is excluded",
+                () -> group.getJob(validJobId).getStallReason().contains("0 workers"));
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(validJobId).getState()).isEqualTo(JobStates.COMPLETED);
+        }
+    }
+
+    private static Scheduler injectFailure(Scheduler scheduler, String jobId) {
+        return (Scheduler)
+                Proxy.newProxyInstance(
+                        Scheduler.class.getClassLoader(),
+                        new Class<?>[] {Scheduler.class},
+                        (_, method, arguments) -> {
+                            if (method.getName().equals("handleEvent")
+                                    && arguments[1]
+                                            instanceof SchedulerEvent.RecordCommitted(var record)
+                                    && record.hasJobSubmitted()
+                                    && Identifiers.formatId(record.getJobId()).equals(jobId)) {
+                                throw new IllegalStateException("injected failure");
+                            }
+                            return method.invoke(scheduler, arguments);
+                        });
+    }
+}
