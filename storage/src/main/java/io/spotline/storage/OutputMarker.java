@@ -3,6 +3,7 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * An empty file among the attempts of a directory output, which identifies the output's volume from
@@ -35,19 +36,38 @@ public final class OutputMarker {
     }
 
     /**
-     * Returns the file system type and inode number of the directory that contains the attempts, or
-     * "" if it is absent. Unlike a device number, both are the same on every client of a volume.
+     * Returns the file system type, inode number and creation time of the directory that contains
+     * the attempts. Unlike a device number, they are the same on every client of a volume. A later
+     * result for the same directory starts with this one.
+     *
+     * @return "" for an absent directory or a mount point, whose inode number is that of every
+     *     volume
      */
     public String readParentIdentity() throws IOException {
         Path parent = LocalFiles.getParent(attemptsDirectory);
         return DirectoryObjectStore.runOperation(
-                outputUri,
-                _ ->
-                        Files.isDirectory(parent)
-                                ? Files.getFileStore(parent).type()
-                                        + ":"
-                                        + Files.getAttribute(parent, "unix:ino")
-                                : "");
+                outputUri, _ -> Files.isDirectory(parent) ? readIdentity(parent.toRealPath()) : "");
+    }
+
+    private static String readIdentity(Path directory) throws IOException {
+        if (!Files.getAttribute(directory, "unix:dev")
+                .equals(Files.getAttribute(LocalFiles.getParent(directory), "unix:dev"))) {
+            return "";
+        }
+        // Where the creation time is unknown, the JDK returns the modification time.
+        BasicFileAttributes times = Files.readAttributes(directory, BasicFileAttributes.class);
+        return "%s:%s:%s"
+                .formatted(
+                        Files.getFileStore(directory).type(),
+                        Files.getAttribute(directory, "unix:ino"),
+                        times.creationTime().equals(times.lastModifiedTime())
+                                ? ""
+                                : times.creationTime());
+    }
+
+    public boolean hasAttemptsDirectory() throws IOException {
+        return DirectoryObjectStore.runOperation(
+                outputUri, _ -> Files.isDirectory(attemptsDirectory));
     }
 
     /**

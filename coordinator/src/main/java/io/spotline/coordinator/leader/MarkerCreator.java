@@ -1,9 +1,11 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.storage.OutputMarker;
 import java.io.IOException;
 import java.util.Optional;
@@ -24,12 +26,29 @@ final class MarkerCreator {
             String expectedIdentity = marking.get().getOutputParentIdentity();
             if (!marker.isVolumeMarked()
                     && !expectedIdentity.isEmpty()
-                    && expectedIdentity.equals(marker.readParentIdentity())) {
+                    && marker.readParentIdentity().startsWith(expectedIdentity)) {
                 marker.createMarker();
             }
             return Optional.empty();
         }
+        // Releases before 0.4.0 wrote parts without a marker.
+        if (!metadata.getSubmission().getJobSubmitted().getHasOutputMarker()
+                && hasWrittenParts(metadata)
+                && !marker.hasAttemptsDirectory()) {
+            marker.verifyMarker();
+        }
         marker.createMarker();
         return Optional.of(marker.readParentIdentity());
+    }
+
+    private static boolean hasWrittenParts(JobMetadata metadata) {
+        StageGraph graph = metadata.getSubmission().getJobSubmitted().getGraph();
+        return metadata.records().stream()
+                .map(committed -> committed.getRecord().getStageCompleted())
+                .filter(completion -> completion.getDigestsCount() > 0)
+                .anyMatch(
+                        completion ->
+                                RetainedResults.isSink(
+                                        graph.getStages(completion.getStageIndex())));
     }
 }

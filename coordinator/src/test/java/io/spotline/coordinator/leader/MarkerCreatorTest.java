@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.message.MetadataRecord;
@@ -24,6 +25,22 @@ class MarkerCreatorTest {
     @TempDir private Path directory;
 
     @Test
+    void marksUpgradedJobOnlyWhereItsPartsAre() throws IOException {
+        Files.createDirectories(getAttemptsDirectory());
+        StateRecord.Builder completion = StateRecord.newBuilder();
+        completion.getRecordBuilder().getStageCompletedBuilder().addDigests(1);
+        JobMetadata job = new JobMetadata(List.of(createSubmission(), completion.build()));
+
+        unmountVolume();
+        assertThatThrownBy(() -> MarkerCreator.createMarker(job)).hasMessageContaining("mount");
+        assertThat(directory.resolve("volume")).isEmptyDirectory();
+
+        mountVolume();
+        assertThat(MarkerCreator.createMarker(job)).isPresent();
+        assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
+    }
+
+    @Test
     void createsDeletedMarkerAgainOnlyOnTheSameVolume() throws IOException {
         String parentIdentity =
                 MarkerCreator.createMarker(new JobMetadata(List.of(createSubmission())))
@@ -45,6 +62,12 @@ class MarkerCreatorTest {
         mountVolume();
         MarkerCreator.createMarker(job);
         assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
+    }
+
+    /** The roots of all volumes of one type have the same inode number. */
+    @Test
+    void mountPointHasNoIdentity() throws IOException {
+        assertThat(new OutputMarker("file:///dev/output", JOB_ID).readParentIdentity()).isEmpty();
     }
 
     private StateRecord createSubmission() {

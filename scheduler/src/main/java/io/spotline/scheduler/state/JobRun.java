@@ -171,7 +171,8 @@ public final class JobRun {
         this.reuse = new JobReuse(submission.getResumption());
         JobStart.Builder start =
                 JobStart.newBuilder()
-                        .setHasOutputMarker(submission.getHasOutputMarker())
+                        .setHasOutputMarker(
+                                submission.getDefinition().getOutputUri().startsWith("file:"))
                         .setDefinition(submission.getDefinition())
                         .setGraph(graph)
                         .setIdleTimeoutSeconds(submission.getOptions().getIdleTimeoutSeconds())
