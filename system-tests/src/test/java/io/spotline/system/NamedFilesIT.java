@@ -7,6 +7,7 @@ import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.storage.FileLists;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Single files, files per key and Parquet, on clusters that lose processes while they write them.
@@ -75,6 +78,30 @@ class NamedFilesIT {
                                                                     .endsWith(FileLists.SUFFIX))
                                             .count()
                                     == manifest.files().size());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsDamagedSegments(boolean isDeleted) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "named-files-damaged", 2, 1)) {
+            cluster.storeFaults.addRule(
+                    FaultRule.createRule("GET", "/segments/", Action.HOLD_BEFORE));
+            String jobId = cluster.submitJob(NamedFilesJob.class, Map.of(), TestCluster.OUTPUT_URI);
+            HeldRequest request = cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+            for (ObjectInfo object : cluster.store.listObjects(TestCluster.OUTPUT_URI + "/")) {
+                if (object.uri().contains("/segments/") && isDeleted) {
+                    cluster.store.deleteObject(object.uri());
+                } else if (object.uri().contains("/segments/")) {
+                    cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
+                }
+            }
+            cluster.storeFaults.releaseRequest(request);
+
+            cluster.awaitState(jobId, JobStates.COMPLETED);
+            new OutputReader(cluster.store)
+                    .downloadOutput(TestCluster.OUTPUT_URI, directory.resolve("output"));
+            checkOutput();
         }
     }
 

@@ -206,6 +206,7 @@ final class SchedulerComponents {
                         storeCopier,
                         reclaimer,
                         failures,
+                        partRebuilder,
                         verifier,
                         planner,
                         outbox);

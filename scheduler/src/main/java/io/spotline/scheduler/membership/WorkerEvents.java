@@ -20,6 +20,7 @@ import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.policy.ProtectionPlanner;
 import io.spotline.scheduler.progress.DiskReclaimer;
 import io.spotline.scheduler.progress.Divisions;
+import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.state.Attempt;
 import io.spotline.scheduler.state.Division;
@@ -53,6 +54,7 @@ public final class WorkerEvents {
     private final StoreCopier storeCopier;
     private final DiskReclaimer reclaimer;
     private final FailureHandler failures;
+    private final PartRebuilder partRebuilder;
     private final DeterminismVerifier verifier;
     private final ProtectionPlanner planner;
 
@@ -70,6 +72,7 @@ public final class WorkerEvents {
             StoreCopier storeCopier,
             DiskReclaimer reclaimer,
             FailureHandler failures,
+            PartRebuilder partRebuilder,
             DeterminismVerifier verifier,
             ProtectionPlanner planner,
             Outbox outbox) {
@@ -84,6 +87,7 @@ public final class WorkerEvents {
         this.storeCopier = storeCopier;
         this.reclaimer = reclaimer;
         this.failures = failures;
+        this.partRebuilder = partRebuilder;
         this.verifier = verifier;
         this.planner = planner;
 
@@ -336,6 +340,10 @@ public final class WorkerEvents {
                     isPreempted
                             ? result.toBuilder().setKind(FailureKind.FAILURE_KIND_PREEMPTED).build()
                             : result);
+        }
+        // The store has answered, but an object that the task has read is absent or damaged.
+        if (result.getKind() == FailureKind.FAILURE_KIND_TASK && result.getIsExternal()) {
+            partRebuilder.rebuildSegments(attempt.task.stage);
         }
     }
 

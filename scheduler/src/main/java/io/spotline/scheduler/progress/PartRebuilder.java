@@ -7,8 +7,9 @@ import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.StageRun;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** Resumes a job whose commit the leader has rejected, so that its damaged parts are rebuilt. */
+/** Rebuilds the parts and segments that are absent or damaged in the output's store. */
 public final class PartRebuilder {
     private final Lineage lineage;
     private final PartitionCatalog catalog;
@@ -25,8 +26,7 @@ public final class PartRebuilder {
             if (!stage.isSink() || indexes == null) {
                 continue;
             }
-            RetainedResults.findSegmentStage(stage.plan, job.submission.getGraph())
-                    .ifPresent(index -> discardSegments(job.stages.get(index)));
+            findSegmentStage(stage).ifPresent(this::discardSegments);
             for (int index : indexes) {
                 Partition part = stage.partitions.get(index);
                 part.discardObject();
@@ -35,6 +35,19 @@ public final class PartRebuilder {
             }
         }
         lineage.propagateChanges();
+    }
+
+    /** Writes the stored segments again if {@code stage} assembles named files from them. */
+    public void rebuildSegments(StageRun stage) {
+        findSegmentStage(stage).ifPresent(this::discardSegments);
+        lineage.propagateChanges();
+    }
+
+    private static Optional<StageRun> findSegmentStage(StageRun stage) {
+        return RetainedResults.findSegmentStage(stage.plan, stage.job.submission.getGraph())
+                .stream()
+                .mapToObj(stage.job.stages::get)
+                .findFirst();
     }
 
     /** Returns whether {@code job} has completed its stages, but cannot propose its commit yet. */
