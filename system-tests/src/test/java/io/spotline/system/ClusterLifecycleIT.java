@@ -11,7 +11,9 @@ import io.spotline.examples.WordCount;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.Releases;
+import io.spotline.storage.DirectoryListing;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.StorageUris;
 import io.spotline.system.Launcher.RunningCommand;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SleepingJob;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starting and stopping clusters from the command line. */
 class ClusterLifecycleIT {
@@ -244,9 +246,10 @@ class ClusterLifecycleIT {
         launcher.checkCommand("jobs");
     }
 
-    @ParameterizedTest(name = "SIGKILL={0}")
-    @ValueSource(booleans = {false, true})
-    void temporaryClusterEndsWithItsLauncher(boolean isForced) throws Exception {
+    @ParameterizedTest(name = "SIGKILL={0} afterPart={1}")
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void temporaryClusterEndsWithItsLauncher(boolean isForced, boolean isAfterPart)
+            throws Exception {
         Path results = Files.createDirectory(directory.resolve("results"));
         RunningCommand run =
                 launcher.startCommand(
@@ -261,7 +264,21 @@ class ClusterLifecycleIT {
         List<ProcessHandle> children;
         try {
             waitUntil(
-                    "a task has written a part", () -> !LocalFiles.listChildren(results).isEmpty());
+                    "the attempts directory exists",
+                    () -> !LocalFiles.listChildren(results).isEmpty());
+            if (isAfterPart) {
+                waitUntil(
+                        "a task has written a part",
+                        () ->
+                                DirectoryListing.listPage(
+                                                StorageUris.formatFileUri(results) + "/",
+                                                true,
+                                                "",
+                                                10)
+                                        .objects()
+                                        .stream()
+                                        .anyMatch(file -> file.uri().contains("/part-")));
+            }
             children = run.process().descendants().toList();
         } finally {
             if (isForced) {

@@ -4,6 +4,7 @@ import static io.spotline.system.TestCluster.OUTPUT_URI;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.storage.LocalFiles;
 import io.spotline.system.jobs.ShellPipeJob;
 import java.nio.file.Files;
 import java.util.stream.Stream;
@@ -61,6 +62,27 @@ class RunCleanupIT extends WorkerFaultFixture {
 
         assertThat(getControlFile("repeated")).doesNotExist();
         assertThat(cluster.readOutput().lines()).containsExactly("new0", "new1");
+    }
+
+    @Test
+    void continuesAStateDirectoryWithoutADecisionLog() throws Exception {
+        startCluster();
+        String state = "--state-directory=" + directory.resolve("state");
+        Launcher.RunningCommand run = startRun("exec sleep 600", state);
+        try {
+            waitUntil(
+                    "the group exists",
+                    () -> Files.exists(directory.resolve("state/store/groups/0/descriptor")));
+        } finally {
+            run.process().destroy();
+        }
+        run.awaitResult();
+        // The signal can arrive after the first election.
+        LocalFiles.deleteTree(directory.resolve("state/store/decisions"));
+
+        startRun("cat", state).awaitResult().expectExitCode(0);
+
+        assertThat(cluster.readOutput().lines()).containsExactly("0", "1");
     }
 
     private Launcher.RunningCommand startRun(String script, String... options) throws Exception {

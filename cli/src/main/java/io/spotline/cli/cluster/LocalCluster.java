@@ -4,6 +4,7 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.coordinator.Coordinator;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -12,6 +13,7 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.S3Config;
+import io.spotline.storage.StorageUris;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -407,10 +409,23 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Deletes {@code otherDirectory} together with this temporary cluster. */
     public void deleteOnClose(Path otherDirectory) throws IOException {
+        getReaper().addDirectory(otherDirectory);
+    }
+
+    /** Like {@link #deleteOnClose}, for the attempts of a job that has no id yet. */
+    public void deleteAttemptsOnClose(String localOutputUri) throws IOException {
+        getReaper()
+                .addAttempts(
+                        localOutputUri,
+                        StorageUris.getPath(
+                                new StoreLayout(descriptor.storeUri()).getDecisionsUri()));
+    }
+
+    private Reaper getReaper() {
         if (reaper == null) {
             throw new IllegalStateException("the cluster in " + directory + " is not temporary");
         }
-        reaper.addDirectory(otherDirectory);
+        return reaper;
     }
 
     /** Removes the processes and files of a temporary cluster. */

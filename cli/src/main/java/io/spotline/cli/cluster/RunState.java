@@ -4,6 +4,7 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.coordinator.Coordinator;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RetainedJobReport;
@@ -49,7 +50,7 @@ public final class RunState implements AutoCloseable {
     /** Makes the cluster of {@code config} the successor of the previous run's. */
     public void configureCluster(ClusterConfig config) throws IOException {
         String storeUri = StorageUris.formatFileUri(storeDirectory);
-        if (Files.exists(storeDirectory.resolve("decisions"))) {
+        if (Files.exists(StorageUris.getPath(new StoreLayout(storeUri).getDescriptorUri(0)))) {
             Coordinator.recoverGroup(storeUri);
         }
         config.setStoreUri(storeUri);

@@ -29,6 +29,8 @@ final class StartupProbe {
                     if (status.getWorkersCount() >= workerCount
                             && memberCount == cluster.getCoordinatorAddresses().size()
                             && status.getStoreReachable()) {
+                        // A new leader reports the store as reachable until a request has failed.
+                        var _ = client.listJobs();
                         return;
                     }
                     state =

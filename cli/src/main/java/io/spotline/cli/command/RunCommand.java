@@ -132,6 +132,10 @@ final class RunCommand implements Callable<Integer> {
                 state.cancelInterruptedJobs(cluster, client);
             }
             cluster.startWorkers(config);
+            String outputUri = submission.request().getOutputUri();
+            if (state == null && !StorageUris.isS3Uri(outputUri)) {
+                cluster.deleteAttemptsOnClose(outputUri);
+            }
             JobReport report;
             try (TraceRun run = new TraceRun(cluster, client, trace, timeScale)) {
                 report = run.submitJob(submission);
