@@ -11,6 +11,9 @@ import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +36,59 @@ class CommitVerificationTest extends SingleMemberFixture {
         }
         assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
         assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void rebuildsPartThatIsDamagedAtTheSameLength() throws Exception {
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(1);
+            Path attempt =
+                    LocalFiles.listChildren(getAttemptsDirectory("output", jobId).resolve("rows"))
+                            .getFirst();
+            Files.writeString(LocalFiles.listChildren(attempt).getFirst(), "x\n");
+            worker.completeTasks(1);
+            waitUntil(
+                    "the commit is verified",
+                    () -> !worker.tasks.isEmpty() || Files.exists(directory.resolve("output")));
+            assertThat(directory.resolve("output")).doesNotExist();
+            worker.completeTasks(1);
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void cancelsJobWhosePublicationIsDeniedAfterTheDecision() throws Exception {
+        String jobId = group.submitJob("output");
+        Path attempts = getAttemptsDirectory("output", jobId);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME) && hasStagingDirectory(attempts)) {
+                        throw new StoreAccessDeniedException(uri, new AccessDeniedException(uri));
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job stalls",
+                    () -> group.getJob(jobId).getStallReason().contains("cannot publish"));
+
+            assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+        }
+        group.store.lookupListener = _ -> {};
+        group.stopMember(0);
+        group.startAllMembers();
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("cancelled");
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    private static boolean hasStagingDirectory(Path attempts) throws IOException {
+        return LocalFiles.listChildren(attempts).stream()
+                .anyMatch(path -> path.toString().contains("/.staging-"));
     }
 
     @Test
@@ -110,9 +166,7 @@ class CommitVerificationTest extends SingleMemberFixture {
         CountDownLatch tenureEnd = new CountDownLatch(1);
         group.store.lookupListener =
                 uri -> {
-                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)
-                            && LocalFiles.listChildren(attempts).stream()
-                                    .anyMatch(path -> path.toString().contains("/.staging-"))) {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME) && hasStagingDirectory(attempts)) {
                         publicationStart.countDown();
                         tenureEnd.await();
                     }

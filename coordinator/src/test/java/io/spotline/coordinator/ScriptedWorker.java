@@ -20,6 +20,7 @@ import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import io.spotline.protocol.transport.ControlTimeouts;
 import io.spotline.protocol.transport.Transport;
+import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
@@ -120,6 +121,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
                     PartitionInfo.newBuilder()
                             .setKey(task.getKey())
                             .setStoredBytes(content.length)
+                            .setDigest(OutputCommit.Part.describeContent(0, content).digest())
                             .setObjectId(task.getAttemptId());
             WorkerEvent.Builder event =
                     WorkerEvent.newBuilder()

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -27,9 +28,19 @@ import java.util.stream.Collectors;
  */
 public final class OutputPublisher {
     private final ObjectStore store;
+    private final LongConsumer publicationListener;
 
     public OutputPublisher(ObjectStore store) {
+        this(store, _ -> {});
+    }
+
+    /**
+     * {@code publicationListener} receives the id of each job whose output this object finds
+     * published, or may have published.
+     */
+    public OutputPublisher(ObjectStore store, LongConsumer publicationListener) {
         this.store = store;
+        this.publicationListener = publicationListener;
     }
 
     /**
@@ -238,9 +249,17 @@ public final class OutputPublisher {
             OutputCommit commit, OutputManifest manifest, BooleanSupplier isCurrentLeader)
             throws IOException {
         try {
-            return store.putIfAbsent(
-                    OutputLayout.getManifestUri(commit.outputUri()), manifest.encodeJson());
-        } catch (StoreUnavailableException e) {
+            boolean isWritten =
+                    store.putIfAbsent(
+                            OutputLayout.getManifestUri(commit.outputUri()), manifest.encodeJson());
+            if (isWritten) {
+                publicationListener.accept(commit.jobId());
+            }
+            return isWritten;
+        } catch (StoreAccessDeniedException e) {
+            throw e;
+        } catch (IOException e) {
+            publicationListener.accept(commit.jobId());
             // The PUT may have been applied, and a former leader does not call again.
             if (!isCurrentLeader.getAsBoolean()) {
                 withdrawStaleManifest(commit, manifest, () -> false);
@@ -331,8 +350,12 @@ public final class OutputPublisher {
                                         ? stageDirectory(commit, outputDirectory)
                                         : stagingName),
                         outputDirectory);
+                publicationListener.accept(commit.jobId());
             }
         } catch (IOException e) {
+            if (!Files.exists(attemptsDirectory.resolve(stagingName))) {
+                publicationListener.accept(commit.jobId());
+            }
             if (!stagingName.isEmpty() && Files.notExists(attemptsDirectory.resolve(stagingName))) {
                 // On the right volume, only the publication removes it. A user may have moved that.
                 new OutputMarker(outputUri, commit.jobId()).verifyMarker();
@@ -376,6 +399,9 @@ public final class OutputPublisher {
                             + manifest.get().commitId()
                             + " of job "
                             + manifest.get().jobId());
+        }
+        if (manifest.isPresent()) {
+            publicationListener.accept(commit.jobId());
         }
         return manifest.isPresent();
     }

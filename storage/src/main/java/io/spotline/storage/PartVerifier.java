@@ -11,9 +11,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Finds the parts of a commit that must be written again. A part of the job itself was uploaded
- * with a checksum under a unique name, so its presence and length are checked. A reused part has
- * been within a user's reach, so it is copied to the job's attempts and read in full.
+ * Finds the parts of a commit that must be written again, by reading every file. A reused part is
+ * first copied to the job's attempts.
  */
 public final class PartVerifier {
     /** One partition of the sink {@code outputName}. */
@@ -22,12 +21,23 @@ public final class PartVerifier {
     private final ObjectStore store;
     private final OutputCommit commit;
     private final Map<PartId, String> sourceUrisByPart;
+    private final Set<ObjectInfo> verifiedObjects;
     private final String attemptsUri;
     private final Map<String, ObjectInfo> listedObjectsByUri = new HashMap<>();
 
-    /** {@code sourceUrisByPart} has the attempts URI of the job that wrote each reused part. */
+    /**
+     * Creates a verifier for one check.
+     *
+     * @param sourceUrisByPart the attempts URI of the job that wrote each reused part
+     * @param verifiedObjects a concurrent set that the job's checks share, so that a retry reads no
+     *     version again
+     */
     public PartVerifier(
-            ObjectStore store, OutputCommit commit, Map<PartId, String> sourceUrisByPart) {
+            ObjectStore store,
+            OutputCommit commit,
+            Map<PartId, String> sourceUrisByPart,
+            Set<ObjectInfo> verifiedObjects) {
+        this.verifiedObjects = verifiedObjects;
         this.store = store;
         this.commit = commit;
         this.sourceUrisByPart = sourceUrisByPart;
@@ -87,8 +97,9 @@ public final class PartVerifier {
         }
         // Listings of some S3-compatible servers lag behind writes.
         ObjectInfo object = listed.isPresent() ? listed.get() : store.headObject(uri);
-        return sourceUri == null
-                ? object.length() == file.length()
-                : new OutputReader(store).hasContent(object, file);
+        if (!verifiedObjects.contains(object) && new OutputReader(store).hasContent(object, file)) {
+            verifiedObjects.add(object);
+        }
+        return verifiedObjects.contains(object);
     }
 }

@@ -70,8 +70,10 @@ final class JobFinisher {
                                                 .publishJob(job, record.getCommitDecided()));
                 case CHECKPOINT_RELEASED ->
                         startTask(committed, job -> deleteCheckpoint(job.getDefinition(), record));
-                case JOB_ENDED ->
-                        startTask(committed, job -> cleanJob(job.getDefinition(), record));
+                case JOB_ENDED -> {
+                    leader.getPublisher().removeJob(record.getJobId());
+                    startTask(committed, job -> cleanJob(job.getDefinition(), record));
+                }
                 default -> {}
             }
         }
@@ -170,7 +172,7 @@ final class JobFinisher {
         Optional<MetadataRecord> decision =
                 state.findJob(job.getJobId())
                         .flatMap(found -> found.findRecord(RecordCase.COMMIT_DECIDED));
-        if (decision.isPresent()) {
+        if (decision.isPresent() && !end.getIsCommitAbandoned()) {
             publisher.deleteUncommittedAttempts(
                     JobPublisher.convertCommit(job, decision.get().getCommitDecided()));
             return;

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.storage.ObjectChangedException;
+import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputCommit;
@@ -25,6 +26,7 @@ import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.PartVerifier;
 import io.spotline.storage.PartVerifier.PartId;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.TsvValues;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,15 +62,19 @@ final class JobPublisher {
     private final ObjectStore store;
     private final OutputPublisher publisher;
     private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
+    private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    /** The jobs whose commit this leader has decided, and that no leader has tried to publish. */
+    /** The jobs whose commit this leader has decided, and whose output has never been visible. */
     private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
+
+    private final Set<Long> deniedJobIds = ConcurrentHashMap.newKeySet();
+    private final Set<Long> cancelledJobIds = ConcurrentHashMap.newKeySet();
 
     JobPublisher(Leader leader, ObjectStore store) {
         this.leader = leader;
         this.store = store;
-        publisher = new OutputPublisher(store);
+        publisher = new OutputPublisher(store, unpublishedJobIds::remove);
     }
 
     /** Returns why the job's verification or publication is being retried. */
@@ -110,6 +116,7 @@ final class JobPublisher {
 
     private boolean needsMarker(long jobId) {
         return findUndecidedJob(jobId)
+                .filter(job -> !StorageUris.isS3Uri(job.getDefinition().getOutputUri()))
                 .filter(job -> job.findRecord(RecordCase.OUTPUT_MARKED).isEmpty())
                 .isPresent();
     }
@@ -117,7 +124,6 @@ final class JobPublisher {
     private Optional<JobMetadata> findUndecidedJob(long jobId) {
         return leader.getState()
                 .findJob(jobId)
-                .filter(job -> job.getSubmission().getJobSubmitted().getHasOutputMarker())
                 .filter(
                         job ->
                                 !job.isEnded()
@@ -154,9 +160,6 @@ final class JobPublisher {
                 rejectCommit(job, damagedParts);
                 return;
             }
-            if (!submission.getHasOutputMarker() && !StorageUris.isS3Uri(job.getOutputUri())) {
-                new OutputMarker(job.getOutputUri(), job.getJobId()).createMarker();
-            }
             try {
                 decision.setStagingName(publisher.stageOutput(commit));
             } catch (ObjectNotFoundException | ObjectChangedException e) {
@@ -164,8 +167,8 @@ final class JobPublisher {
                         "a part changed after its verification: " + e.getMessage(), e);
             }
             verifyMarker(submission);
+            unpublishedJobIds.add(job.getJobId());
         }
-        unpublishedJobIds.add(job.getJobId());
         leader.getAppender()
                 .proposeRecords(
                         List.of(
@@ -173,12 +176,11 @@ final class JobPublisher {
                                         .createRecord(job.getJobId())
                                         .setCommitDecided(decision)
                                         .build()));
-        rejectionCountsByJobId.remove(job.getJobId());
     }
 
     private static void verifyMarker(JobSubmitted submission) throws IOException {
         JobDefinition job = submission.getDefinition();
-        if (submission.getHasOutputMarker()) {
+        if (!StorageUris.isS3Uri(job.getOutputUri())) {
             new OutputMarker(job.getOutputUri(), job.getJobId()).verifyMarker();
         }
     }
@@ -205,7 +207,9 @@ final class JobPublisher {
         return new PartVerifier(
                         store,
                         convertCommit(job, proposal),
-                        ReusedParts.findSourceUris(submission, proposal))
+                        ReusedParts.findSourceUris(submission, proposal),
+                        verifiedObjectsByJobId.computeIfAbsent(
+                                job.getJobId(), _ -> ConcurrentHashMap.newKeySet()))
                 .findDamagedParts();
     }
 
@@ -243,16 +247,42 @@ final class JobPublisher {
         retryStep(
                 job,
                 () -> {
+                    if (cancelledJobIds.contains(job.getJobId())
+                            && unpublishedJobIds.contains(job.getJobId())) {
+                        endJob(job, JobReport.newBuilder().setState(JobStates.CANCELLED));
+                        return;
+                    }
                     publishOutput(submission, decision);
                     endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
                 });
+    }
+
+    /**
+     * Cancels a job whose publication the store has denied, between two attempts. Returns once the
+     * job has ended, or its output may be visible.
+     */
+    void cancelDeniedPublication(long jobId) throws IOException, InterruptedException {
+        if (deniedJobIds.contains(jobId)) {
+            cancelledJobIds.add(jobId);
+            while (unpublishedJobIds.contains(jobId) && isLeadingJob(jobId)) {
+                leader.awaitJobEnd(jobId, RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Releases the state of a job that has ended. */
+    void removeJob(long jobId) {
+        verifiedObjectsByJobId.remove(jobId);
+        rejectionCountsByJobId.remove(jobId);
+        unpublishedJobIds.remove(jobId);
+        deniedJobIds.remove(jobId);
+        cancelledJobIds.remove(jobId);
     }
 
     private void publishOutput(JobSubmitted submission, CommitDecided decision)
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
         OutputCommit commit = convertCommit(job, decision);
-        boolean isFirstAttempt = unpublishedJobIds.remove(job.getJobId());
         // Releases before 0.4.0 decided without a verification.
         if (!decision.getIsVerified()
                 && !publisher.holdsOutput(commit)
@@ -277,11 +307,14 @@ final class JobPublisher {
                 });
         try {
             Futures.awaitResult(publication);
+        } catch (StoreAccessDeniedException e) {
+            deniedJobIds.add(job.getJobId());
+            throw e;
         } catch (ObjectNotFoundException e) {
             // The parts existed at the decision, and only a published output is a user's to move.
             if (!decision.getIsVerified()
                     || !StorageUris.isS3Uri(job.getOutputUri())
-                    || isFirstAttempt
+                    || unpublishedJobIds.contains(job.getJobId())
                     || !publisher.areAllPartsAbsent(commit)) {
                 throw e;
             }
@@ -316,6 +349,9 @@ final class JobPublisher {
             }
         }
         problemsByJobId.remove(jobId);
+        if (!leader.getState().isJobUnfinished(jobId)) {
+            removeJob(jobId);
+        }
     }
 
     private void failJob(JobDefinition job, String reason)
@@ -335,8 +371,11 @@ final class JobPublisher {
                         .clearStallReason()
                         .mergeFrom(outcome.build());
         leader.getAppender()
-                .commitRecord(leader.getClock().createRecord(job.getJobId()).setJobEnded(report));
-        rejectionCountsByJobId.remove(job.getJobId());
+                .commitRecord(
+                        leader.getClock()
+                                .createRecord(job.getJobId())
+                                .setJobEnded(report)
+                                .setIsCommitAbandoned(unpublishedJobIds.contains(job.getJobId())));
     }
 
     /** Returns whether a quorum confirms this leader, and no leader has ended the job. */

@@ -99,7 +99,7 @@ final class RetainedJob {
         }
         return switch (record.getRecordCase()) {
             case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED -> true;
-            case JOB_ENDED -> acceptsEnd(record.getJobEnded());
+            case JOB_ENDED -> acceptsEnd(record);
             default -> {
                 Slot slot = findSlot(record);
                 yield slot != null && !sequencesBySlot.containsKey(slot);
@@ -107,10 +107,12 @@ final class RetainedJob {
         };
     }
 
-    private boolean acceptsEnd(JobReport report) {
+    private boolean acceptsEnd(MetadataRecord end) {
+        JobReport report = end.getJobEnded();
         return switch (report.getState()) {
             case JobStates.COMPLETED -> sequencesBySlot.containsKey(COMMIT_SLOT);
-            case JobStates.CANCELLED -> !sequencesBySlot.containsKey(COMMIT_SLOT);
+            case JobStates.CANCELLED ->
+                    !sequencesBySlot.containsKey(COMMIT_SLOT) || end.getIsCommitAbandoned();
             default -> report.getState().equals(JobStates.FAILED);
         };
     }

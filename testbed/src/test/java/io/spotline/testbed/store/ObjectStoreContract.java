@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -520,7 +521,8 @@ abstract class ObjectStoreContract implements ExportContract {
                                 store,
                                 new OutputCommit(base + "new", 2, source.outputs()),
                                 parts.stream()
-                                        .collect(Collectors.toMap(part -> part, _ -> sourceUri)))
+                                        .collect(Collectors.toMap(part -> part, _ -> sourceUri)),
+                                ConcurrentHashMap.newKeySet())
                         .findDamagedParts();
 
         assertThat(damagedParts).isEqualTo(parts.subList(1, 3));

@@ -13,6 +13,7 @@ import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StoreUnavailableException;
@@ -26,7 +27,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,27 @@ class StoreFaultTest extends StoreServerFixture {
         faults.addRule(createRule("GET", "_manifest", Action.SLOW_DOWN));
         new OutputPublisher(store).publishOutput(writeAttempts(store, "s3://data/out", 1));
         assertThat(new OutputReader(store).readManifest("s3://data/out").files()).hasSize(3);
+    }
+
+    @Test
+    void reportsAPossiblePublicationOnlyOnceTheManifestWasSent() throws Exception {
+        OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
+        List<Long> jobIds = new ArrayList<>();
+        try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(20), SHORT_TIMEOUT)) {
+            OutputPublisher publisher = new OutputPublisher(client, jobIds::add);
+            faults.addRule(
+                    createRule("PUT", "_manifest", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
+            assertThatThrownBy(() -> publisher.publishOutput(commit))
+                    .isInstanceOf(StoreUnavailableException.class);
+            assertThat(jobIds).containsExactly(1L);
+
+            jobIds.clear();
+            faults.addRule(
+                    createRule("LIST", "out", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
+            assertThatThrownBy(() -> publisher.publishOutput(commit))
+                    .isInstanceOf(StoreUnavailableException.class);
+            assertThat(jobIds).isEmpty();
+        }
     }
 
     @Test
