@@ -42,8 +42,8 @@ MUTANTS = {
     ),
     "exports": Mutant(
         "OutputExporter",
-        "ParallelTransfers.transferFiles(\n                    missingFiles,",
-        "store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]); ParallelTransfers.transferFiles(missingFiles,",
+        "copyFiles(missingFiles,",
+        "store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]); copyFiles(missingFiles,",
         "coordinator_pause",
         RETENTION_SEEDS,
     ),

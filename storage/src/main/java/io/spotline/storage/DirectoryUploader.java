@@ -3,12 +3,13 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Uploads local files, several at a time. */
 public final class DirectoryUploader {
@@ -19,7 +20,19 @@ public final class DirectoryUploader {
         SUCCESS_MARKERS
     }
 
-    private DirectoryUploader() {}
+    /** A conditional upload holds its file in memory. */
+    private static final long MAX_CONDITIONAL_BYTES = 4 << 20;
+
+    private final ObjectStore store;
+    private final String sourcePrefix;
+    private final String directoryUri;
+    private final Map<String, OutputManifest> manifestsByDestinationUri = new LinkedHashMap<>();
+
+    private DirectoryUploader(ObjectStore store, String sourcePrefix, String directoryUri) {
+        this.store = store;
+        this.sourcePrefix = sourcePrefix;
+        this.directoryUri = directoryUri;
+    }
 
     /**
      * Uploads the files under {@code source}, or the file {@code source}, into {@code
@@ -40,46 +53,124 @@ public final class DirectoryUploader {
                         : sourceUri.substring(0, sourceUri.lastIndexOf('/') + 1);
         List<ObjectInfo> files =
                 isDirectory ? store.listObjects(basePrefix) : List.of(store.headObject(sourceUri));
-        CommittedOutputs outputs = new CommittedOutputs(store);
-        Set<String> claimUris = new HashSet<>();
-        Function<String, String> mapUri =
-                uri -> StorageUris.joinUri(directoryUri, uri.substring(basePrefix.length()));
+        new DirectoryUploader(store, basePrefix, directoryUri).uploadFiles(files, onUploaded);
+        return files;
+    }
+
+    private void uploadFiles(List<ObjectInfo> files, Consumer<ObjectInfo> onUploaded)
+            throws IOException {
         for (ObjectInfo file : files) {
             Globs.checkRegularFile(file);
-            if (StorageUris.getFileName(file.uri()).equals(OutputLayout.MANIFEST_NAME)) {
-                String outputUri = file.uri().substring(0, file.uri().lastIndexOf('/') + 1);
+            if (selectPhase(file) == Phase.MANIFESTS) {
+                String outputUri = getParentUri(file.uri());
                 Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
                 if (manifest.isPresent()) {
                     checkListedFiles(store, outputUri, manifest.get());
-                    claimUris.add(mapUri.apply(outputUri + OutputExporter.CLAIM_NAME));
+                    manifestsByDestinationUri.put(mapUri(outputUri), manifest.get());
                 }
-                outputs.permitOutput(mapUri.apply(outputUri), manifest);
             }
         }
-        for (ObjectInfo file : files) {
-            outputs.checkWritable(mapUri.apply(file.uri()));
-        }
-        // A glob refuses a directory with a claim and no manifest.
-        for (String uri : claimUris) {
-            store.putIfAbsent(uri, new byte[0]);
-        }
+        checkWritable(files);
+        List<DestinationClaim> claims = acquireClaims(files);
         for (Phase phase : Phase.values()) {
             ParallelTransfers.transferAll(
                     files.stream().filter(file -> selectPhase(file) == phase).toList(),
                     file -> {
-                        store.putFile(mapUri.apply(file.uri()), StorageUris.getPath(file.uri()));
+                        uploadFile(file);
                         if (!store.headObject(file.uri()).equals(file)) {
                             throw new ObjectChangedException(file.uri(), null);
                         }
                         onUploaded.accept(file);
                     });
         }
-        for (String uri : claimUris) {
-            if (store.findObject(uri).filter(claim -> claim.length() == 0).isPresent()) {
-                store.deleteObject(uri);
+        for (DestinationClaim claim : claims) {
+            claim.releaseClaim();
+        }
+    }
+
+    private void checkWritable(List<ObjectInfo> files) throws IOException {
+        CommittedOutputs outputs = new CommittedOutputs(store);
+        for (Map.Entry<String, OutputManifest> output : manifestsByDestinationUri.entrySet()) {
+            outputs.permitOutput(output.getKey(), Optional.of(output.getValue()));
+        }
+        for (ObjectInfo file : files) {
+            outputs.checkWritable(mapUri(file.uri()));
+        }
+    }
+
+    private List<DestinationClaim> acquireClaims(List<ObjectInfo> files) throws IOException {
+        List<DestinationClaim> claims = new ArrayList<>();
+        List<DestinationClaim> newClaims = new ArrayList<>();
+        try {
+            for (Map.Entry<String, OutputManifest> output : manifestsByDestinationUri.entrySet()) {
+                DestinationClaim claim =
+                        new DestinationClaim(store, output.getKey(), output.getValue());
+                claims.add(claim);
+                if (!claim.isHeld()) {
+                    claim.acquireClaim();
+                    newClaims.add(claim);
+                }
+            }
+            // Another upload can have ended, and released its claim, since the first check.
+            if (!claims.isEmpty()) {
+                checkWritable(files);
+            }
+            return claims;
+        } catch (OutputConflictException e) {
+            for (DestinationClaim claim : newClaims) {
+                claim.releaseClaim();
+            }
+            throw e;
+        }
+    }
+
+    /** An output can have been deleted, and claimed again, while this process was paused. */
+    private void uploadFile(ObjectInfo file) throws IOException {
+        String uri = mapUri(file.uri());
+        Optional<String> outputUri = findEnclosingOutput(uri);
+        if (outputUri.isEmpty()) {
+            store.putFile(uri, StorageUris.getPath(file.uri()));
+            return;
+        }
+        checkOwnership(outputUri.get());
+        if (uri.equals(outputUri.get() + DestinationClaim.NAME)) {
+            return;
+        }
+        if (file.length() <= MAX_CONDITIONAL_BYTES) {
+            if (store.putIfAbsent(uri, store.readBytes(file.uri()))) {
+                return;
+            }
+            checkOwnership(outputUri.get());
+        }
+        store.putFile(uri, StorageUris.getPath(file.uri()));
+    }
+
+    /** An equal upload can have written the manifest and released the claim. */
+    private void checkOwnership(String outputUri) throws IOException {
+        OutputManifest manifest = Objects.requireNonNull(manifestsByDestinationUri.get(outputUri));
+        if (!new DestinationClaim(store, outputUri, manifest).isHeld()
+                && !OutputManifest.findManifest(store, outputUri).equals(Optional.of(manifest))) {
+            throw new OutputConflictException(outputUri, "it was deleted during the upload");
+        }
+    }
+
+    private Optional<String> findEnclosingOutput(String uri) {
+        for (int index = uri.lastIndexOf('/');
+                index >= 0;
+                index = uri.lastIndexOf('/', index - 1)) {
+            if (manifestsByDestinationUri.containsKey(uri.substring(0, index + 1))) {
+                return Optional.of(uri.substring(0, index + 1));
             }
         }
-        return files;
+        return Optional.empty();
+    }
+
+    private String mapUri(String sourceUri) {
+        return StorageUris.joinUri(directoryUri, sourceUri.substring(sourcePrefix.length()));
+    }
+
+    private static String getParentUri(String uri) {
+        return uri.substring(0, uri.lastIndexOf('/') + 1);
     }
 
     private static void checkListedFiles(
@@ -88,11 +179,11 @@ public final class DirectoryUploader {
                 manifest.files(),
                 file -> {
                     Optional<ObjectInfo> object = store.findObject(outputUri + file.object());
-                    if (object.isPresent()
-                            && !new OutputReader(store).hasContent(object.get(), file)) {
+                    if (object.isEmpty()
+                            || !new OutputReader(store).hasContent(object.get(), file)) {
                         throw new OutputConflictException(
                                 outputUri,
-                                "%s differs from its entry in %s; remove that manifest to upload edited files"
+                                "%s is absent or differs from its entry in %s; remove that manifest to upload edited files"
                                         .formatted(file.object(), OutputLayout.MANIFEST_NAME));
                     }
                 });

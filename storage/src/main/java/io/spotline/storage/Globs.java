@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * <p>{@code *}, {@code ?} and {@code [a-z]} match within a name, {@code **} matches across
  * directories, <code>{a,b}</code> gives alternatives, and a backslash escapes a character. No
  * wildcard matches the leading {@code .} of a name, a marker or a temporary file. A matched
- * directory stands for the files in it. A committed S3 output appears with the paths that its
- * manifest lists.
+ * directory stands for the files in it. A committed output appears with the paths that its manifest
+ * lists.
  *
  * <p>A glob that would leave out a file that may be data is refused.
  */
@@ -40,7 +40,9 @@ public final class Globs {
     private final Map<String, ListedOutput> listedOutputsByUri = new HashMap<>();
     // Objects in the directories of a committed output that its manifest does not list.
     private final Set<String> unlistedUris = new HashSet<>();
-    private final Map<String, StorageException> errorsByUri = new HashMap<>();
+    private final SortedSet<String> unlistedMatchUris = new TreeSet<>();
+    private final Set<String> listedUris = new HashSet<>();
+    private final Map<String, IOException> errorsByUri = new HashMap<>();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
@@ -83,6 +85,7 @@ public final class Globs {
             throw new IllegalArgumentException(
                     "glob=" + glob + " is invalid: " + e.getMessage(), e);
         }
+        expansion.checkUnlistedMatches(glob);
         for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
             if (!expansion.matches.containsKey(omission.getKey())) {
                 throw new IllegalArgumentException(
@@ -100,18 +103,31 @@ public final class Globs {
         List<ObjectInfo> objects = new ArrayList<>();
         LocalInputs localInputs = new LocalInputs(store);
         for (ObjectInfo object : expansion.matches.values()) {
-            StorageException error = expansion.errorsByUri.get(object.logicalUri());
+            IOException error = expansion.errorsByUri.get(object.logicalUri());
             if (error != null) {
                 throw error;
             }
             checkRegularFile(object);
-            objects.add(
+            ObjectInfo pinned =
                     StorageUris.isS3Uri(object.uri())
                             ? object
-                            : DirectoryObjectStore.runOperation(
-                                    object.uri(), localInputs::pinFile));
+                            : DirectoryObjectStore.runOperation(object.uri(), localInputs::pinFile);
+            objects.add(
+                    new ObjectInfo(
+                            pinned.uri(), pinned.length(), pinned.etag(), object.logicalUri()));
         }
         return List.copyOf(objects);
+    }
+
+    /** Users put derived files into a local output, which a glob may read apart from the output. */
+    private void checkUnlistedMatches(String glob) {
+        if (!unlistedMatchUris.isEmpty()
+                && (StorageUris.isS3Uri(unlistedMatchUris.first())
+                        || matches.keySet().stream().anyMatch(listedUris::contains))) {
+            throw new IllegalArgumentException(
+                    "glob=%s matches %s, which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard"
+                            .formatted(glob, unlistedMatchUris.first()));
+        }
     }
 
     static void checkRegularFile(ObjectInfo object) throws StorageException {
@@ -167,9 +183,7 @@ public final class Globs {
         if (object.isPresent()) {
             Listing file =
                     new Listing(new TreeMap<>(Map.of(prefix, object.get())), new TreeSet<>());
-            if (StorageUris.isS3Uri(prefix)) {
-                addEnclosingOutputs(directoryUri, prefix, /* recursive= */ false, file);
-            }
+            addEnclosingOutputs(directoryUri, prefix, /* recursive= */ false, file);
             addFile(prefix, Objects.requireNonNull(file.objects().get(prefix)));
             // On S3, an empty object can stand for the directory of the same name.
             if (object.get().length() > 0 || !StorageUris.isS3Uri(prefix)) {
@@ -260,10 +274,7 @@ public final class Globs {
                 if (unlistedUris.contains(uri)
                         && !(wholePattern.isLiteral()
                                 && wholePattern.literalPrefix().equals(uri))) {
-                    omissionCausesByUri.put(
-                            uri,
-                            "which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard");
-                    return;
+                    unlistedMatchUris.add(uri);
                 }
                 matches.put(uri, object);
                 hasMatch = true;
@@ -294,9 +305,6 @@ public final class Globs {
                 listing.objects().put(object.uri(), object);
             }
         }
-        if (!StorageUris.isS3Uri(prefix)) {
-            return listing;
-        }
         if (pattern.literalPrefix().isEmpty()
                 && !listing.objects().containsKey(OutputLayout.getManifestUri(directoryUri))) {
             // The listing would include a manifest, so no request for it is needed.
@@ -304,7 +312,7 @@ public final class Globs {
         }
         for (String uri : listing.objects().keySet()) {
             String parentUri = uri.substring(0, uri.lastIndexOf('/') + 1);
-            if (uri.equals(parentUri + OutputExporter.CLAIM_NAME)
+            if (uri.equals(parentUri + DestinationClaim.NAME)
                     && !listing.objects().containsKey(OutputLayout.getManifestUri(parentUri))) {
                 throw createUnfinishedExportException(parentUri);
             }
@@ -325,7 +333,7 @@ public final class Globs {
             String directoryUri, String prefix, boolean recursive, Listing listing)
             throws IOException {
         for (int index = directoryUri.length() - 1;
-                index > "s3://".length();
+                index > directoryUri.indexOf("//") + 1;
                 index = directoryUri.lastIndexOf('/', index - 1)) {
             String outputUri = directoryUri.substring(0, index + 1);
             try {
@@ -346,7 +354,7 @@ public final class Globs {
         if (manifest == null) {
             manifest = OutputManifest.findManifest(store, outputUri);
             if (manifest.isEmpty()
-                    && store.findObject(outputUri + OutputExporter.CLAIM_NAME).isPresent()) {
+                    && store.findObject(outputUri + DestinationClaim.NAME).isPresent()) {
                 throw createUnfinishedExportException(outputUri);
             }
             manifestsByOutputUri.put(outputUri, manifest);
@@ -357,7 +365,8 @@ public final class Globs {
     private static IllegalArgumentException createUnfinishedExportException(String directoryUri) {
         return new IllegalArgumentException(
                 directoryUri
-                        + " holds an unfinished export or upload; repeat that command, or delete its files");
+                        + " holds an unfinished export or upload; repeat that command, or delete its files including "
+                        + DestinationClaim.NAME);
     }
 
     /** Adds the files under {@code prefix} if {@code outputUri} is an output. */
@@ -389,6 +398,7 @@ public final class Globs {
             String uri = outputUri + file.path();
             int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
             if (slashIndex < 0) {
+                listedUris.add(uri);
                 listing.objects().put(uri, pinListedFile(output, file, uri));
             } else {
                 listing.directoryUris().add(uri.substring(0, slashIndex + 1));
@@ -401,7 +411,7 @@ public final class Globs {
         try {
             ObjectInfo object = output.pinFile(file);
             return new ObjectInfo(object.uri(), object.length(), object.etag(), uri);
-        } catch (StorageException e) {
+        } catch (IOException e) {
             errorsByUri.put(uri, e);
             return new ObjectInfo(uri, file.length(), "damaged");
         }

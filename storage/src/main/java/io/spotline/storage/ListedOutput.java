@@ -10,19 +10,23 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The files of a manifest, with one listing of the objects that hold them. */
+/** The files of a manifest, on S3 with one listing of the objects that hold them. */
 final class ListedOutput {
+    private final ObjectStore store;
     private final String outputUri;
     private final OutputManifest manifest;
     private final NavigableMap<String, OutputManifest.Entry> filesByPath = new TreeMap<>();
     private final Map<String, ObjectInfo> objectsByUri = new HashMap<>();
 
     ListedOutput(ObjectStore store, String outputUri, OutputManifest manifest) throws IOException {
+        this.store = store;
         this.outputUri = outputUri;
         this.manifest = manifest;
         manifest.files().forEach(file -> filesByPath.put(file.path(), file));
-        store.listObjects(StorageUris.joinUri(outputUri, ""))
-                .forEach(object -> objectsByUri.put(object.uri(), object));
+        if (StorageUris.isS3Uri(outputUri)) {
+            store.listObjects(StorageUris.joinUri(outputUri, ""))
+                    .forEach(object -> objectsByUri.put(object.uri(), object));
+        }
     }
 
     Set<String> getPaths() {
@@ -41,7 +45,7 @@ final class ListedOutput {
     }
 
     /** Returns the objects of all files, by path and in the manifest's order. */
-    Map<String, ObjectInfo> pinFiles() throws StorageException {
+    Map<String, ObjectInfo> pinFiles() throws IOException {
         Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
         for (OutputManifest.Entry file : manifest.files()) {
             objectsByPath.put(file.path(), pinFile(file));
@@ -50,14 +54,24 @@ final class ListedOutput {
     }
 
     /** Throws unless the object of {@code file} exists with its length. */
-    ObjectInfo pinFile(OutputManifest.Entry file) throws StorageException {
+    ObjectInfo pinFile(OutputManifest.Entry file) throws IOException {
         String uri = StorageUris.joinUri(outputUri, file.object());
-        ObjectInfo object = objectsByUri.get(uri);
+        ObjectInfo object =
+                StorageUris.isS3Uri(uri)
+                        ? objectsByUri.get(uri)
+                        : store.findObject(uri).orElse(null);
         if (object == null || object.length() != file.length()) {
             throw new StorageException(
                     uri,
-                    "output %s is damaged: %s is absent or does not have length=%d"
-                            .formatted(outputUri, uri, file.length()),
+                    "output %s is damaged: %s is absent or does not have length=%d%s"
+                            .formatted(
+                                    outputUri,
+                                    uri,
+                                    file.length(),
+                                    StorageUris.isS3Uri(uri)
+                                            ? ""
+                                            : "; to use edited files, delete its "
+                                                    + OutputLayout.MANIFEST_NAME),
                     null);
         }
         return object;

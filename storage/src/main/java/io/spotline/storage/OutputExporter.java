@@ -1,9 +1,7 @@
 package io.spotline.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,11 +20,6 @@ public final class OutputExporter {
     public static final String SUCCESS_MARKER_NAME = "_SUCCESS";
 
     /**
-     * Names the commit that the destination belongs to. Hadoop and globs ignore a leading period.
-     */
-    static final String CLAIM_NAME = ".spotline-export";
-
-    /**
      * The state of the destination.
      *
      * @param presentFileCount the files that are at the destination, whichever call copied them
@@ -43,7 +36,7 @@ public final class OutputExporter {
     private final String outputUri;
     private final OutputManifest manifest;
     private final String prefix;
-    private final byte[] claim;
+    private final DestinationClaim claim;
     private final AtomicReference<@Nullable Progress> progress = new AtomicReference<>();
 
     /** Throws {@link IllegalArgumentException} for URIs that no export can have. */
@@ -53,15 +46,7 @@ public final class OutputExporter {
         this.outputUri = outputUri;
         this.manifest = manifest;
         prefix = destinationUri.replaceFirst("/+$", "") + "/";
-        claim =
-                ("job "
-                                + manifest.jobId()
-                                + "\ncommit "
-                                + manifest.commitId()
-                                + "\noutputs "
-                                + String.join(" ", manifest.outputs())
-                                + "\n")
-                        .getBytes(UTF_8);
+        claim = new DestinationClaim(store, prefix, manifest);
         if (!StorageUris.isS3Uri(outputUri)) {
             throw new IllegalArgumentException(
                     "output "
@@ -69,7 +54,8 @@ public final class OutputExporter {
                             + " is a plain directory already; upload it with 'spotline put'");
         }
         if (!StorageUris.isS3Uri(prefix)
-                || !StorageUris.isContainedPath(StorageUris.getKey(prefix) + CLAIM_NAME)) {
+                || !StorageUris.isContainedPath(
+                        StorageUris.getKey(prefix) + DestinationClaim.NAME)) {
             throw new IllegalArgumentException(
                     "destination="
                             + destinationUri
@@ -116,14 +102,10 @@ public final class OutputExporter {
                 checkClaim();
                 store.deleteObject(prefix + SUCCESS_MARKER_NAME);
             }
-            ParallelTransfers.transferFiles(
-                    missingFiles,
-                    file -> copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file));
+            copyFiles(missingFiles, sourcesByPath);
         }
         checkClaim();
-        if (!listDestination().keySet().containsAll(sourcesByPath.keySet())) {
-            throw new OutputConflictException(prefix, "files were deleted during the export");
-        }
+        checkDestination(sourcesByPath.keySet());
         // Those of a process that was killed.
         store.abortUploads(
                 prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
@@ -136,20 +118,89 @@ public final class OutputExporter {
         return findProgress().orElseThrow();
     }
 
+    /**
+     * Lets the copies in progress end before it fails, so that none appears after the withdrawal.
+     */
+    private void copyFiles(List<OutputManifest.Entry> files, Map<String, ObjectInfo> sourcesByPath)
+            throws IOException {
+        Set<OutputManifest.Entry> startedFiles = ConcurrentHashMap.newKeySet();
+        AtomicReference<@Nullable StorageException> firstFailure = new AtomicReference<>();
+        ParallelTransfers.transferFiles(
+                files,
+                file -> {
+                    try {
+                        if (firstFailure.get() == null) {
+                            checkClaim();
+                            startedFiles.add(file);
+                            copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file);
+                        }
+                    } catch (StorageException e) {
+                        firstFailure.compareAndSet(null, e);
+                    }
+                });
+        StorageException failure = firstFailure.get();
+        if (!claim.isHeld()) {
+            withdrawCopies(startedFiles);
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /**
+     * Deletes this export's copies of {@code files} that the destination's manifest does not list.
+     */
+    private void withdrawCopies(Set<OutputManifest.Entry> files) throws IOException {
+        Map<String, ObjectInfo> copiesByPath = new HashMap<>(listDestination());
+        OutputManifest.findManifest(store, prefix)
+                .ifPresent(
+                        present ->
+                                present.files().forEach(file -> copiesByPath.remove(file.path())));
+        for (OutputManifest.Entry file : files) {
+            ObjectInfo copy = copiesByPath.get(file.path());
+            if (copy != null && isIntactCopy(copy, file)) {
+                store.deleteVersion(copy);
+            }
+        }
+    }
+
+    private void checkDestination(Set<String> expectedPaths) throws IOException {
+        Set<String> paths = listDestination().keySet();
+        if (!paths.containsAll(expectedPaths)) {
+            throw new OutputConflictException(prefix, "files were deleted during the export");
+        }
+        GlobPattern visiblePath = GlobPattern.compileGlob("**");
+        for (String path : paths) {
+            if (!expectedPaths.contains(path)
+                    && manifest.outputs().stream().anyMatch(name -> path.startsWith(name + "/"))
+                    && !path.endsWith("/")
+                    && visiblePath.matchesPath(path)
+                    && !InputNames.isAuxiliaryName(StorageUris.getFileName(path))
+                    && !IndexFiles.isIndexOfInput(path, expectedPaths)) {
+                throw new OutputConflictException(
+                        prefix, "it holds " + path + ", which is no file of this output");
+            }
+        }
+    }
+
     private boolean isIntactCopy(@Nullable ObjectInfo copy, OutputManifest.Entry file)
             throws IOException {
+        if (copy == null) {
+            return false;
+        }
         try {
-            return copy != null && new OutputReader(store).hasContent(copy, file);
+            return new OutputReader(store).hasContent(copy, file);
         } catch (ObjectChangedException _) {
             // Another process runs the same export.
-            return false;
+            return isIntactCopy(
+                    store.findObject(copy.uri()).filter(next -> !next.equals(copy)).orElse(null),
+                    file);
         }
     }
 
     private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {
         String uri = prefix + file.path();
         try {
-            checkClaim();
             while (!store.copyObject(source, uri)
                     && !isIntactCopy(store.findObject(uri).orElse(null), file)) {
                 if (!new OutputReader(store).hasContent(source, file)) {
@@ -178,41 +229,32 @@ public final class OutputExporter {
 
     /** Returns whether the destination still has this export's claim and its success marker. */
     public boolean isComplete() throws IOException {
-        return hasClaim() && store.findObject(prefix + SUCCESS_MARKER_NAME).isPresent();
-    }
-
-    private boolean hasClaim() throws IOException {
-        try {
-            return Arrays.equals(store.readBytes(prefix + CLAIM_NAME), claim);
-        } catch (ObjectNotFoundException _) {
-            return false;
-        }
+        return claim.isHeld() && store.findObject(prefix + SUCCESS_MARKER_NAME).isPresent();
     }
 
     /** The destination can have been deleted, and claimed again, while this process was paused. */
     private void checkClaim() throws IOException {
-        if (!hasClaim()) {
+        if (!claim.isHeld()) {
             throw new OutputConflictException(prefix, "it was deleted during the export");
         }
     }
 
     private Map<String, ObjectInfo> claimDestination() throws IOException {
-        new CommittedOutputs(store).checkWritable(prefix + CLAIM_NAME);
+        new CommittedOutputs(store).checkWritable(prefix + DestinationClaim.NAME);
+        if (OutputManifest.findManifest(store, prefix)
+                .filter(present -> !present.commitId().equals(manifest.commitId()))
+                .isPresent()) {
+            throw new OutputConflictException(prefix, "it has the manifest of another commit");
+        }
         // The S3 console represents an empty directory as an object named like the prefix.
         boolean isEmpty =
                 store.listPage(prefix, true, null).objects().stream()
                         .allMatch(object -> object.uri().equals(prefix));
-        if (!isEmpty && store.findObject(prefix + CLAIM_NAME).isEmpty()) {
+        if (!isEmpty && store.findObject(prefix + DestinationClaim.NAME).isEmpty()) {
             throw new OutputConflictException(
                     prefix, "it holds objects that no export has written");
         }
-        if (!store.putIfAbsent(prefix + CLAIM_NAME, claim)) {
-            throw new OutputConflictException(
-                    prefix,
-                    "it holds the export of another job, or of other outputs; see "
-                            + prefix
-                            + CLAIM_NAME);
-        }
+        claim.acquireClaim();
         return listDestination();
     }
 

@@ -61,6 +61,7 @@ final class StagingDirectory implements AutoCloseable {
         }
         // This copies the ACLs. Without them, the mode would grant the ACL mask to the group.
         Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
+        PosixAcls.removeAclsAbsentFrom(source, target);
         int mode = ((int) Files.getAttribute(source, "unix:mode") & MODE_BITS) | OWNER_BITS;
         Object groupId = Files.getAttribute(source, "unix:gid");
         try {

@@ -155,29 +155,47 @@ class DirectoryContractTest extends ObjectStoreContract {
 
     @Test
     void keepsAclOfAnEmptyOutputDirectory() throws Throwable {
-        // user::rwx, user:12345:rwx, group::---, mask::rwx, other::---
-        byte[] acl =
-                HexFormat.of()
-                        .parseHex(
-                                "02000000"
-                                        + "01000700ffffffff"
-                                        + "0200070039300000"
-                                        + "04000000ffffffff"
-                                        + "10000700ffffffff"
-                                        + "20000000ffffffff");
+        byte[] acl = createAcl();
         Path output = Files.createDirectories(StorageUris.getPath(base + "out"));
-        assumeTrue(callAclFunction("setxattr", output, acl) == 0, "the file system supports ACLs");
+        assumeTrue(
+                callAclFunction("setxattr", output, "access", acl) == 0,
+                "the file system supports ACLs");
 
         finishJob(store, writeAttempts(store, base + "out", 1));
 
         byte[] publishedAcl = new byte[acl.length];
-        callAclFunction("getxattr", output, publishedAcl);
+        callAclFunction("getxattr", output, "access", publishedAcl);
         assertThat(publishedAcl).isEqualTo(acl);
+    }
+
+    @Test
+    void inheritsNoAclThatTheEmptyOutputDirectoryLacks() throws Throwable {
+        Path output = Files.createDirectories(StorageUris.getPath(base + "out"));
+        assumeTrue(
+                callAclFunction("setxattr", output.getParent(), "default", createAcl()) == 0,
+                "the file system supports ACLs");
+
+        finishJob(store, writeAttempts(store, base + "out", 1));
+
+        assertThat(callAclFunction("getxattr", output, "access", createAcl())).isNegative();
+        assertThat(callAclFunction("getxattr", output, "default", createAcl())).isNegative();
+    }
+
+    private static byte[] createAcl() {
+        // user::rwx, user:12345:rwx, group::---, mask::rwx, other::---
+        return HexFormat.of()
+                .parseHex(
+                        "02000000"
+                                + "01000700ffffffff"
+                                + "0200070039300000"
+                                + "04000000ffffffff"
+                                + "10000700ffffffff"
+                                + "20000000ffffffff");
     }
 
     /** The JDK has no API for POSIX ACLs. {@code getxattr} ignores the last argument. */
     @SuppressWarnings("restricted")
-    private static int callAclFunction(String functionName, Path path, byte[] acl)
+    private static int callAclFunction(String functionName, Path path, String aclType, byte[] acl)
             throws Throwable {
         Linker linker = Linker.nativeLinker();
         try (Arena arena = Arena.ofConfined()) {
@@ -191,7 +209,7 @@ class DirectoryContractTest extends ObjectStoreContract {
                                                     JAVA_INT))
                                     .invokeExact(
                                             arena.allocateFrom(path.toString()),
-                                            arena.allocateFrom("system.posix_acl_access"),
+                                            arena.allocateFrom("system.posix_acl_" + aclType),
                                             value,
                                             value.byteSize(),
                                             0);
@@ -246,5 +264,29 @@ class DirectoryContractTest extends ObjectStoreContract {
                     .isEqualTo(Path.of("marker"));
         }
         assertThat(parent.toFile().list()).containsExactlyInAnyOrder("out", "marker");
+    }
+
+    @Test
+    void refusesAGlobThatContradictsTheManifest() throws IOException {
+        finishJob(store, writeAttempts(store, base + "out", 1));
+        Path parts = StorageUris.getPath(base + "out/counts");
+        Files.writeString(parts.resolve("part-00009.tsv"), "row");
+        Files.writeString(parts.resolve("summary.csv"), "row");
+
+        assertThatThrownBy(() -> Globs.expandGlob(store, base + "out/counts/part-*"))
+                .hasMessageContaining("manifest does not list it");
+        assertThat(Globs.expandGlob(store, base + "out/counts/*.csv")).hasSize(1);
+
+        Files.delete(parts.resolve("part-00009.tsv"));
+        Files.delete(parts.resolve("part-00001.tsv"));
+        Files.writeString(parts.resolve("part-00002.tsv"), "");
+        for (String glob :
+                List.of("out/counts/*[01].tsv", "**/part-*", "*/counts/part-00002.tsv")) {
+            assertThatThrownBy(() -> Globs.expandGlob(store, base + glob))
+                    .hasMessageContaining("is damaged");
+        }
+
+        Files.delete(parts.resolveSibling("_manifest.json"));
+        assertThat(Globs.expandGlob(store, base + "out/counts/part-*")).hasSize(2);
     }
 }

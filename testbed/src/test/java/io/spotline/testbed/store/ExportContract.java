@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,12 +136,17 @@ interface ExportContract extends AssembledFilesContract {
         commitOutput("out", 1);
         commitOutput("other", 2);
         AtomicBoolean isReplaced = new AtomicBoolean();
+        CountDownLatch copyStarts = new CountDownLatch(4);
         InvocationHandler replaceBeforeCopy =
                 (_, method, arguments) -> {
+                    if (method.getName().equals("copyObject")) {
+                        copyStarts.countDown();
+                        copyStarts.await();
+                    }
                     synchronized (isReplaced) {
                         if (method.getName().equals("copyObject") && !isReplaced.getAndSet(true)) {
                             getStore().deleteObject(getBaseUri() + "plain/.spotline-export");
-                            exportOutput("other", "plain");
+                            exportOutput("other", "plain", "counts");
                         }
                         try {
                             return method.invoke(getStore(), arguments);
@@ -165,6 +171,7 @@ interface ExportContract extends AssembledFilesContract {
 
         assertThatThrownBy(exporter::exportFiles).isInstanceOf(OutputConflictException.class);
 
+        assertThat(listPaths("plain")).doesNotContain("listed/" + FILE_PATH);
         assertThat(getStore().readBytes(getBaseUri() + "plain/counts/part-00001.tsv"))
                 .asString()
                 .isEqualTo(StoreFixtures.formatPart(2, 1));
@@ -384,5 +391,78 @@ interface ExportContract extends AssembledFilesContract {
 
             assertThat(Globs.expandGlob(getStore(), getBaseUri() + name + "/part-*")).hasSize(4);
         }
+    }
+
+    @Test
+    default void refusesToUploadAnotherOutputDuringAnUpload(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        commitOutput("other", 2);
+        for (String name : List.of("out", "other")) {
+            new OutputReader(getStore())
+                    .downloadOutput(getBaseUri() + name, directory.resolve(name));
+        }
+        String copyUri = getBaseUri() + "copy";
+
+        DirectoryUploader.uploadDirectory(
+                getStore(),
+                directory.resolve("out"),
+                copyUri,
+                _ ->
+                        assertThatThrownBy(
+                                        () ->
+                                                DirectoryUploader.uploadDirectory(
+                                                        getStore(),
+                                                        directory.resolve("other"),
+                                                        copyUri,
+                                                        _ -> {}))
+                                .isInstanceOf(OutputConflictException.class));
+
+        new OutputReader(getStore()).downloadOutput(copyUri, directory.resolve("copy"));
+        assertThat(directory.resolve("copy/counts/part-00001.tsv"))
+                .hasContent(StoreFixtures.formatPart(1, 1));
+    }
+
+    @Test
+    default void refusesToUploadAnOutputThatLacksAFile(@TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        Files.delete(directory.resolve("counts/part-00001.tsv"));
+
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), directory, getBaseUri() + "copy", _ -> {}))
+                .hasMessageContaining("part-00001.tsv is absent");
+    }
+
+    @Test
+    default void refusesToRepeatAnExportBesideAnUnlistedFile() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        getStore().putBytes(getBaseUri() + "plain/counts/part-00009.tsv", new byte[1]);
+
+        assertThatThrownBy(() -> exportOutput("out", "plain"))
+                .hasMessageContaining("part-00009.tsv");
+    }
+
+    @Test
+    default void repeatedExportLeavesAnotherCommitUnchanged(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        commitOutput("other", 2);
+        exportOutput("out", "first");
+        exportOutput("other", "plain");
+        getStore()
+                .putBytes(
+                        getBaseUri() + "plain/.spotline-export",
+                        getStore().readBytes(getBaseUri() + "first/.spotline-export"));
+
+        assertThatThrownBy(() -> exportOutput("out", "plain"))
+                .isInstanceOf(OutputConflictException.class);
+
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "plain", directory);
+        assertThat(directory.resolve("counts/part-00001.tsv"))
+                .hasContent(StoreFixtures.formatPart(2, 1));
     }
 }
