@@ -5,13 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which errors are retried, and what a conditional PUT concludes from them. */
 class S3ErrorTest extends S3MockFixture {
+    @ParameterizedTest
+    @CsvSource({"500, true", "503, false", "429, false", "504, false", "0, false"})
+    void distinguishesInternalErrorsFromThrottlingAndOutages(int status, boolean isInternalError)
+            throws Exception {
+        for (int index = 0; index < 20; index++) {
+            addReply("GET", status, "<Error/>");
+        }
+        try (ObjectStore client =
+                ObjectStores.createStore(
+                        config.withTimeouts(config.stallTimeout(), Duration.ZERO))) {
+            assertThatThrownBy(
+                            () ->
+                                    client.openObject(new ObjectInfo(OBJECT_URI, 1, "\"e\""), 0)
+                                            .read())
+                    .isInstanceOfSatisfying(
+                            StoreUnavailableException.class,
+                            e -> assertThat(e.isInternalError()).isEqualTo(isInternalError));
+        }
+    }
+
     private static final byte[] CONTENT = "own".getBytes(UTF_8);
     private static final String LOCKED_VERSIONS =
             "<DeleteResult>" + formatError("InvalidRequest") + "</DeleteResult>";

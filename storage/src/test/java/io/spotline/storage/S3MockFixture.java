@@ -32,6 +32,7 @@ abstract class S3MockFixture {
 
     final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     final List<Headers> requestHeaders = new CopyOnWriteArrayList<>();
+    S3Config config;
     ObjectStore store;
     private volatile String uploadToken = "";
     private HttpServer mock;
@@ -41,14 +42,13 @@ abstract class S3MockFixture {
         mock = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         mock.createContext("/", this::answerRequest);
         mock.start();
-        store =
-                ObjectStores.createStore(
-                        S3Config.createDefault()
-                                .withPartBytes(PART_BYTES)
-                                .withEndpoint(
-                                        URI.create(
-                                                "http://127.0.0.1:" + mock.getAddress().getPort()),
-                                        new S3Config.AccessKey("test", "test")));
+        config =
+                S3Config.createDefault()
+                        .withPartBytes(PART_BYTES)
+                        .withEndpoint(
+                                URI.create("http://127.0.0.1:" + mock.getAddress().getPort()),
+                                new S3Config.AccessKey("test", "test"));
+        store = ObjectStores.createStore(config);
     }
 
     @AfterEach

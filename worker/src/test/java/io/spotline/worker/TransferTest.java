@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.ObjectFault;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TransferFinished;
@@ -142,14 +143,14 @@ class TransferTest extends TestCluster {
                         createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
         assertThat(result.getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
         assertThat(result.getErrorMessage()).contains(getCheckpointFile(objectId).toString());
-        assertThat(result.getIsObjectUnreadable()).isTrue();
+        assertThat(result.getObjectFault()).isEqualTo(ObjectFault.OBJECT_FAULT_INTERNAL_ERROR);
 
         Files.delete(getJarFile());
         result =
                 runTransfer(
                         target,
                         createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
-        assertThat(result.getIsObjectUnreadable()).isFalse();
+        assertThat(result.getObjectFault()).isEqualTo(ObjectFault.OBJECT_FAULT_NONE);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.ObjectFault;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
@@ -50,8 +51,7 @@ class StallReportTest {
         }
     }
 
-    /** Loses a saved stage with its worker, and fails its restores for {@code seconds}. */
-    private void failRestores(boolean isObjectUnreadable, int seconds) {
+    private void replaceWorkerOfSavedStage() {
         cluster.addWorker(1, 1);
         cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.CHECKPOINT_ALL);
         cluster.finishStagesBefore(1);
@@ -59,20 +59,24 @@ class StallReportTest {
         finishTransfers(1, TransferFinished.newBuilder());
         cluster.removeWorker(1);
         cluster.addWorker(2, 1);
+    }
+
+    private void failRestores(ObjectFault fault, int seconds) {
         for (int second = 0; second < seconds; second++) {
             finishTransfers(
                     2,
                     TransferFinished.newBuilder()
                             .setOutcome(TransferOutcome.TRANSFER_OUTCOME_FAILED)
                             .setErrorMessage("cause of the failure")
-                            .setIsObjectUnreadable(isObjectUnreadable));
+                            .setObjectFault(fault));
             advanceSeconds(1);
         }
     }
 
     @Test
     void reportsFailingRestoresAndKeepsTheCheckpoint() {
-        failRestores(false, 600);
+        replaceWorkerOfSavedStage();
+        failRestores(ObjectFault.OBJECT_FAULT_NONE, 600);
 
         assertStalled("cause of the failure");
         assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
@@ -80,9 +84,34 @@ class StallReportTest {
 
     @Test
     void rebuildsThePartitionOfAnUnreadableObject() {
-        failRestores(true, 60);
+        replaceWorkerOfSavedStage();
+        failRestores(ObjectFault.OBJECT_FAULT_REFUSED, 60);
 
         assertThat(cluster.leases).anyMatch(lease -> lease.getStageIndex() == 0);
+    }
+
+    @Test
+    void rebuildsOnlyAfterPersistentInternalErrors() {
+        replaceWorkerOfSavedStage();
+
+        failRestores(ObjectFault.OBJECT_FAULT_INTERNAL_ERROR, 590);
+        assertStalled("cause of the failure");
+        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
+
+        failRestores(ObjectFault.OBJECT_FAULT_INTERNAL_ERROR, 90);
+        assertThat(cluster.leases).anyMatch(lease -> lease.getStageIndex() == 0);
+    }
+
+    @Test
+    void keepsTheCheckpointIfAnOutageSeparatesTwoRefusals() {
+        replaceWorkerOfSavedStage();
+
+        for (int roundIndex = 0; roundIndex < 5; roundIndex++) {
+            failRestores(ObjectFault.OBJECT_FAULT_REFUSED, 25);
+            failRestores(ObjectFault.OBJECT_FAULT_NONE, 90);
+        }
+
+        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.partition.BucketReport;
 import io.spotline.execution.partition.CorruptPartitionException;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.ObjectFault;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
@@ -14,6 +15,7 @@ import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
@@ -46,7 +48,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private final Cancellation cancellation = new Cancellation();
     private boolean isFinished;
     private volatile String errorMessage = "";
-    private volatile boolean isObjectUnreadable;
+    private volatile ObjectFault objectFault = ObjectFault.OBJECT_FAULT_NONE;
 
     /** {@code newFile} is a verified download that is not yet in the inventory. */
     private record Result(TransferOutcome outcome, PartitionInfo info, @Nullable Path newFile) {}
@@ -120,11 +122,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
             if (!cancellation.isCancelled()) {
                 LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.toString());
                 errorMessage = e.toString();
-                isObjectUnreadable =
-                        transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE
-                                && e instanceof StorageException
-                                && !isSourceInvalid(e)
-                                && canReadJar();
+                objectFault = classifyObjectFault(e);
             }
             return createFailure(
                     isSourceInvalid(e)
@@ -135,6 +133,19 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                 existing.releasePartition();
             }
         }
+    }
+
+    private ObjectFault classifyObjectFault(Exception failure) {
+        if (transfer.getKind() != TransferKind.TRANSFER_KIND_RESTORE
+                || !(failure instanceof StorageException)
+                || (failure instanceof StoreUnavailableException e && !e.isInternalError())
+                || isSourceInvalid(failure)
+                || !canReadJar()) {
+            return ObjectFault.OBJECT_FAULT_NONE;
+        }
+        return failure instanceof StoreUnavailableException
+                ? ObjectFault.OBJECT_FAULT_INTERNAL_ERROR
+                : ObjectFault.OBJECT_FAULT_REFUSED;
     }
 
     /** Tells an unreadable object from an outage of the store and from a fault of this worker. */
@@ -290,7 +301,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                                 .setStoreCopy(transfer.getStoreCopy())
                                                 .setOutcome(result.outcome())
                                                 .setErrorMessage(errorMessage)
-                                                .setIsObjectUnreadable(isObjectUnreadable)
+                                                .setObjectFault(objectFault)
                                                 .setPartition(result.info())));
     }
 
