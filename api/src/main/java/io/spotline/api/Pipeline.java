@@ -26,8 +26,8 @@ public interface Pipeline {
     /**
      * Sets the largest encoded size of a table that every worker loads for a broadcast join or a
      * lookup with declared keys; a larger table is partitioned. It applies to each table of the job
-     * and never changes the output. The default is 1/500 of the size of the job's sources, between
-     * 256 MiB and 4 GiB.
+     * and never changes the output. The default is 1/500 of the size of the job's sources, rounded
+     * up to a power of two, between 256 MiB and 4 GiB.
      */
     void setBroadcastLimit(long limitBytes);
 

@@ -33,11 +33,14 @@ public final class InputLimits {
         long tableBytes =
                 graph.getHasDefaultBroadcastLimit()
                         ? Math.min(
-                                (long) sourceBytes / SOURCE_BYTES_PER_TABLE_BYTE, MAX_TABLE_BYTES)
+                                roundUpToPowerOfTwo(
+                                        (long) sourceBytes / SOURCE_BYTES_PER_TABLE_BYTE),
+                                MAX_TABLE_BYTES)
                         : 0;
         long filterInputBytes =
                 Math.min(
-                        (long) sourceBytes / SOURCE_BYTES_PER_FILTER_INPUT_BYTE,
+                        roundUpToPowerOfTwo(
+                                (long) sourceBytes / SOURCE_BYTES_PER_FILTER_INPUT_BYTE),
                         MAX_FILTER_INPUT_BYTES);
         for (Stage.Builder stage : graph.getStagesBuilderList()) {
             for (StageInput.Builder input : stage.getInputsBuilderList()) {
@@ -51,5 +54,10 @@ public final class InputLimits {
                 }
             }
         }
+    }
+
+    /** A stage is reused only with equal limits, so a small change of a source must keep them. */
+    private static long roundUpToPowerOfTwo(long bytes) {
+        return bytes <= 1 ? bytes : Long.highestOneBit(bytes - 1) << 1;
     }
 }

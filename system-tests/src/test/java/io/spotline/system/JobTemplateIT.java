@@ -37,6 +37,11 @@ class JobTemplateIT {
             assertThat(jar.stream().map(JarEntry::getName).filter(name -> name.endsWith(".class")))
                     .isNotEmpty()
                     .allMatch(name -> name.startsWith("com/example/"));
+            // A comment with the build time would be a changed resource for --resume.
+            assertThat(
+                            jar.getInputStream(
+                                    jar.getEntry("META-INF/maven/com.example/job/pom.properties")))
+                    .hasContent("artifactId=job\ngroupId=com.example\nversion=1.0\n");
         }
         Files.writeString(directory.resolve("words.txt"), "b a\tb\n");
         Files.writeString(

@@ -106,6 +106,52 @@ class ResumeIT {
         assertThat(tool.getReused()).isTrue();
         StageReport hash = findStage(resumed, "hash");
         assertThat(hash.getRebuiltTaskCount()).isLessThan(hash.getTaskCount());
+        assertThat(resumed.getStagesList())
+                .extracting(StageReport::getReuseDescription)
+                .doesNotContain("it had not completed");
+    }
+
+    /** The stages "hash" and "format" join one table. */
+    private Path buildLookupJar(long broadcastLimitBytes, String lastKey) throws Exception {
+        return job.buildJar(
+                ResumableJob.BUG,
+                ResumableJob.FIX,
+                "long salt =",
+                "pipeline.setBroadcastLimit(%d); var table = pipeline.range(9).keyByLong(id -> id).broadcast(); long salt ="
+                        .formatted(broadcastLimitBytes),
+                ".map(Long.class, line -> hash",
+                ".keyByLong(line -> 0).semiJoin(table).map(Long.class, line -> hash",
+                "Total::new)",
+                "Total::new).keyByLong(total -> %s).semiJoin(table).named(\"last join\")"
+                        .formatted(lastKey));
+    }
+
+    @Test
+    void fixOfTheLastJoinReusesAnEarlierJoinOfTheBroadcastTable() throws Exception {
+        JobReport previous = completeRetainedJob(buildLookupJar(1 << 20, "total.group()"));
+        Path jar = buildLookupJar(1 << 20, "total.group() + 5");
+
+        JobReport resumed = resumeChangedJob(previous, jar, Map.of(), "last join");
+        assertThat(findStage(resumed, "tool").getReused()).isTrue();
+
+        resumed = resumeChangedJob(previous, jar, Map.of(), "write values");
+        assertThat(resumed.getStagesList().getLast().getReuseDescription())
+                .isEqualTo("the code of its functions has changed");
+    }
+
+    @Test
+    void rerunOfAJoinIncludesTheStageThatPartitionedItsTable() throws Exception {
+        JobReport previous = completeRetainedJob(buildLookupJar(0, "total.group()"));
+        Path jar = buildLookupJar(0, "total.group() + 5");
+
+        assertThat(
+                        findStage(resumeChangedJob(previous, jar, Map.of(), "format"), "tool")
+                                .getReused())
+                .isTrue();
+        assertThat(resumeChangedJob(previous, jar, Map.of(), "last join").getStagesList())
+                .filteredOn(stage -> stage.getName().endsWith("(table)"))
+                .extracting(StageReport::getReuseDescription)
+                .containsExactly("--rerun names it");
     }
 
     private void checkNamedFiles(JobReport report) throws Exception {

@@ -3,6 +3,7 @@ package io.spotline.coordinator.submission;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.RetainedDataBuilder;
+import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.ProgramVersions;
@@ -11,6 +12,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.RejectedRecord;
@@ -229,16 +231,19 @@ public final class ResumptionPlanner {
         for (StageInput.Builder input : plan.getInputsBuilderList()) {
             StageReuse producer = resumption.getStages(input.getStageIndex());
             if (!producer.hasResult()) {
-                return createRerun(
-                        "its input, stage %d, is not reused".formatted(input.getStageIndex()));
+                // Reports omit the skipped stages of a lookup, so its own stage gets their reason.
+                return ConditionalStages.isConditional(stages.get(input.getStageIndex()).getPlan())
+                        ? producer
+                        : createRerun(
+                                "its input, stage %d, is not reused"
+                                        .formatted(input.getStageIndex()));
             }
             input.setStageIndex(producer.getSourceStageIndex());
         }
         RetainedStage content = describeContent(stage, plan.build());
         Integer sourceIndex =
                 sourceIndexesByContent.getOrDefault(content, new ArrayDeque<>()).poll();
-        if (rerunIndexes.get(index)
-                || (sourceIndex != null && rerunSourceIndexes.get(sourceIndex))) {
+        if (sourceIndex == null ? rerunIndexes.get(index) : isNamedByRerun(index, sourceIndex)) {
             return createRerun("--rerun names it");
         }
         if (sourceIndex == null) {
@@ -261,6 +266,21 @@ public final class ResumptionPlanner {
                     "the operator of a rejected record cannot be identified by its former name");
         }
         return StageReuse.newBuilder().setSourceStageIndex(sourceIndex).setResult(result).build();
+    }
+
+    private boolean isNamedByRerun(int index, int sourceIndex) {
+        RetainedStage previous = data.getStages(sourceIndex);
+        if (previous.getPlan().getLookupStep() == LookupStep.LOOKUP_STEP_TABLE
+                && previous.hasResult()
+                && previous.getResult().getLayout().getTaskCount() == 0) {
+            // A skipped stage ran no function, so the name of one of its lookups does not select
+            // it.
+            List<String> names = submission.getOptions().getRerunStagesList();
+            return names.contains(Integer.toString(sourceIndex))
+                    || names.contains(previous.getPlan().getName())
+                    || names.contains(stages.get(index).getPlan().getName());
+        }
+        return rerunIndexes.get(index) || rerunSourceIndexes.get(sourceIndex);
     }
 
     private static List<String> listOperatorNames(RetainedStage stage) {
@@ -347,6 +367,8 @@ public final class ResumptionPlanner {
         if (!previous.hasResult()) {
             return Optional.of(
                     RetainedResults.isSink(stage.getPlan())
+                                    || stage.getPlan().getStartsFileOutput()
+                                    || stage.getPlan().getWritesSegments()
                             ? "its files were not complete, or have been published"
                             : "it had not completed");
         }

@@ -2,6 +2,7 @@ package io.spotline.execution.capture;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.api.Job;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
@@ -262,8 +263,11 @@ final class CodeDigester {
                 callbackNames.add(component.name().stringValue());
             }
         }
+        // Job declares only define, so a task reaches no other method through that interface.
+        boolean ignoresJobInterface =
+                scope == Scope.TASK && supertypeNames.contains(Job.class.getName());
         boolean canOverride =
-                supertypeNames.size() > 1
+                supertypeNames.size() > (ignoresJobInterface ? 2 : 1)
                         || !(isRecord || supertypeNames.contains(Object.class.getName()))
                         || isInHierarchy
                         || model.flags().has(AccessFlag.INTERFACE);

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.ToLongFunction;
+import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,17 @@ final class ExactShapes implements ShapeReader {
             case OBJECT_ARRAY -> Arrays.asList((Object[]) value);
             case PRIMITIVE_ARRAY -> List.of(JdkValues.hashPrimitiveArray(value));
             case JDK_VALUE -> JdkValues.listAllComponents(value);
-            case FIELDS -> ValueShapes.readFields(value, shape);
+            case FIELDS -> {
+                List<@Nullable Object> components = ValueShapes.readFields(value, shape);
+                // The fields of the JDK's loggers are inaccessible.
+                if (value instanceof Logger logger) {
+                    components.add(logger.getName());
+                } else if (value instanceof System.Logger logger
+                        && ValueShapes.isInJdk(value.getClass())) {
+                    components.add(logger.getName());
+                }
+                yield components;
+            }
             case COLLECTION -> {
                 List<@Nullable Object> components = ValueShapes.readFields(value, shape);
                 components.add(
@@ -141,7 +152,7 @@ final class ExactShapes implements ShapeReader {
         if (!classes.isOwnClass(type)
                 && ValueShapes.isLogger(type)
                 && LOGGING_PACKAGE.matcher(type.getPackageName()).find()) {
-            return new Shape(Kind.FIELDS, 0, List.of(), Set.of());
+            return new Shape(Kind.FIELDS, 0, listNameFields(type), Set.of());
         }
         if (jarTypes.isEmpty() && ValueShapes.isGraph(type)) {
             return new Shape(Kind.FIELDS, 0, List.of(), Set.of(Pipeline.class));
@@ -162,6 +173,21 @@ final class ExactShapes implements ShapeReader {
             fields.removeIf(field -> field.getType() != Class.class);
         }
         return new Shape(Kind.FIELDS, typeDigest, fields, jarTypes);
+    }
+
+    /** A logger counts by its name. Its other state belongs to the process. */
+    private static List<Field> listNameFields(Class<?> loggerType) {
+        List<Field> fields = new ArrayList<>();
+        for (Class<?> owner = loggerType; owner != null; owner = owner.getSuperclass()) {
+            ValueShapes.listDeclaredFields(owner).stream()
+                    .filter(
+                            field ->
+                                    field.getName().equals("name")
+                                            && field.getType() == String.class)
+                    .filter(Field::trySetAccessible)
+                    .forEach(fields::add);
+        }
+        return fields;
     }
 
     /** The text of a {@link DateTimeFormatter} omits settings, so it is read by its fields. */

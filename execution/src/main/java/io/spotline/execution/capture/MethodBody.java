@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -36,11 +37,16 @@ final class MethodBody {
             Pattern.compile(
                     "io\\.spotline\\.api\\.((Dataset|KeyedDataset|FileSink)\\.|Pipeline\\.read)");
 
-    private static final MemberName GET_LOGGER =
-            new MemberName(
-                    "org.slf4j.LoggerFactory",
-                    "getLogger",
-                    "(Ljava/lang/Class;)Lorg/slf4j/Logger;");
+    private static final Set<MemberName> LOGGER_LOOKUPS =
+            Set.of(
+                    new MemberName(
+                            "org.slf4j.LoggerFactory",
+                            "getLogger",
+                            "(Ljava/lang/Class;)Lorg/slf4j/Logger;"),
+                    new MemberName(
+                            "org.apache.logging.log4j.LogManager",
+                            "getLogger",
+                            "(Ljava/lang/Class;)Lorg/apache/logging/log4j/Logger;"));
 
     final List<MemberName> calledMethods = new ArrayList<>();
 
@@ -117,7 +123,8 @@ final class MethodBody {
                                             && isOperatorArgument(index)
                                     ? recordClassLiterals
                                     : classLiterals);
-            case InvokeInstruction _ when isLoggerLookup(index) -> loggerLookups.add(GET_LOGGER);
+            case InvokeInstruction call when isLoggerLookup(index) ->
+                    loggerLookups.add(getName(call.method()));
             case InvokeInstruction call -> calledMethods.add(getName(call.method()));
             case FieldInstruction access -> addFieldAccess(access);
             case InvokeDynamicInstruction call ->
@@ -157,7 +164,7 @@ final class MethodBody {
 
     private boolean isLoggerLookup(int index) {
         return instructions.get(index) instanceof InvokeInstruction call
-                && getName(call.method()).equals(GET_LOGGER)
+                && LOGGER_LOOKUPS.contains(getName(call.method()))
                 && instructions.get(index - 1) instanceof ConstantInstruction;
     }
 

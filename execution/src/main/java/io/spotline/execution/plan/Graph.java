@@ -87,6 +87,15 @@ final class Graph {
             throw new IllegalArgumentException(
                     "The job exceeds the limit of " + MAX_NODE_COUNT + " operators");
         }
+        String signature = formatSignature(kind, recordType, parameters);
+        String name = kind + " at " + findCallSite();
+        Node node = new Node(nodes.size(), operation, recordType, parents, signature, name);
+
+        nodes.add(node);
+        return node;
+    }
+
+    String formatSignature(String kind, Class<?> recordType, Object... parameters) {
         StringBuilder signature =
                 new StringBuilder(kind).append(' ').append(describeType(recordType));
         for (Object parameter : parameters) {
@@ -94,12 +103,7 @@ final class Graph {
                     .append(' ')
                     .append(parameter instanceof Class<?> type ? describeType(type) : parameter);
         }
-        String name = kind + " at " + findCallSite();
-        Node node =
-                new Node(nodes.size(), operation, recordType, parents, signature.toString(), name);
-
-        nodes.add(node);
-        return node;
+        return signature.toString();
     }
 
     <R> GraphDataset<R> addDataset(

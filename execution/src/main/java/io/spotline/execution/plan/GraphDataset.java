@@ -321,12 +321,6 @@ final class GraphDataset<T> implements Dataset<T> {
         return this;
     }
 
-    /** Adds the last function of an aggregation, which its combiner does not call. */
-    GraphDataset<T> addResultFunction(Object function) {
-        node.hasResultFunction = true;
-        return addFunctions(function);
-    }
-
     <K> GraphKeyedDataset<K, T> addShuffle(String kind, KeyDefinition<K, T> key) {
         return addShuffle(kind, key, /* hasUnchangedKeys= */ false);
     }
@@ -360,7 +354,7 @@ final class GraphDataset<T> implements Dataset<T> {
                                 List.of(node, table.dataset.node),
                                 table.shuffle.nodeIndex)
                         .addFunctions(table.shuffle.functions.toArray());
-        result.node.tableSignature = table.shuffle.signature;
+        result.node.tableShuffle = table.shuffle;
         return result;
     }
 

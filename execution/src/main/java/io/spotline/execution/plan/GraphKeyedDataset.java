@@ -184,19 +184,26 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         Aggregation<K, T, A, R> aggregation =
                 Aggregation.defineAggregate(
                         key, accumulatorType, createAccumulator, merge, createResult);
-        return addAggregate("aggregateByKey", resultType, aggregation, accumulatorType)
-                .addFunctions(createAccumulator, merge)
-                .addResultFunction(createResult);
+        GraphDataset<R> result =
+                addAggregate("aggregateByKey", resultType, aggregation, accumulatorType);
+        result.node.combiner = describeCombiner("aggregateByKey", accumulatorType);
+        return result.addFunctions(createAccumulator, merge, createResult);
     }
 
     @Override
     public <R> Dataset<R> countByKey(
             Class<R> resultType, BiFunction<? super K, Long, ? extends R> createResult) {
-        return addAggregate(
+        GraphDataset<R> result =
+                addAggregate(
                         "countByKey",
                         resultType,
-                        Aggregation.<K, T, R>defineCount(key, createResult))
-                .addResultFunction(createResult);
+                        Aggregation.<K, T, R>defineCount(key, createResult));
+        result.node.combiner = describeCombiner("countByKey", Long.class);
+        return result.addFunctions(createResult);
+    }
+
+    private Node.Combiner describeCombiner(String kind, Class<?> accumulatorType) {
+        return new Node.Combiner(graph.formatSignature(kind, accumulatorType), accumulatorType);
     }
 
     /** See {@link Node#addFunctions}. */

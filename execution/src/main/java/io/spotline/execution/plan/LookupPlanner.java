@@ -18,6 +18,7 @@ import io.spotline.protocol.message.StageInput;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Adds the conditional stages that replace the broadcast of a table above the limit. */
 final class LookupPlanner {
@@ -49,9 +50,9 @@ final class LookupPlanner {
         int shuffleIndex =
                 shuffleIndexesByTable.computeIfAbsent(
                         new TableId(tableIndex, lookup.tableKey()),
-                        table -> addTableStage(node.parents.getLast(), table));
-        // The lookup has the functions of the table's key.
-        stages.get(shuffleIndex).content().addNode(node);
+                        table -> addTableStage(node, table));
+        // --rerun of a lookup includes the functions of its table's key.
+        stages.get(shuffleIndex).content().operatorNames.add(node.name);
         int requestIndex =
                 addStage(
                         stage.copyBuilder(),
@@ -84,17 +85,21 @@ final class LookupPlanner {
         return stage.addInput(responseIndex, INPUT_KIND_ADDRESSED) - 1;
     }
 
-    private int addTableStage(Node node, TableId table) {
+    private int addTableStage(Node lookup, TableId table) {
+        Node node = lookup.parents.getLast();
         StageBuilder stage =
                 new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
         stage.stage.setLookupStep(LookupStep.LOOKUP_STEP_TABLE);
         stage.addInput(table.stageIndex(), INPUT_KIND_NARROW);
-        return addStage(
-                stage,
-                node,
-                "table",
-                ShuffleOutputs.createHashOutput(table.key()),
-                table.stageIndex());
+        int stageIndex =
+                addStage(
+                        stage,
+                        node,
+                        "table",
+                        ShuffleOutputs.createHashOutput(table.key()),
+                        table.stageIndex());
+        stages.get(stageIndex).content().addNode(Objects.requireNonNull(lookup.tableShuffle));
+        return stageIndex;
     }
 
     private int addStage(

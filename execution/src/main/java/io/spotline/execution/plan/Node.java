@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One operator of the logical graph. */
 final class Node {
+    /** The part of an aggregation that precedes the shuffle, without the result type. */
+    record Combiner(String signature, Class<?> accumulatorType) {}
+
     final int nodeIndex;
     final Operation operation;
     final Class<?> recordType;
@@ -19,10 +22,11 @@ final class Node {
     final List<Object> functions = new ArrayList<>(1);
     String name;
     boolean isNamedByUser;
-    // Whether the last of an aggregation's functions is one that its combiner does not call.
-    boolean hasResultFunction;
-    // For a lookup, the signature of its table's key and value order.
-    String tableSignature = "";
+    // For an aggregation whose last function creates the results, and is not called by the
+    // combiner.
+    @Nullable Combiner combiner;
+    // For a lookup, the node with its table's key and value order.
+    @Nullable Node tableShuffle;
     // For a step of a FileSink, the name of its output.
     @Nullable String outputName;
     // For pipe and pipeByKey.

@@ -18,19 +18,29 @@ final class StageContent {
     final List<String> operatorNames = new ArrayList<>();
 
     void addNode(Node node) {
-        addFunctions(node, node.functions);
+        addSignature(node.signature);
+        if (node.tableShuffle != null) {
+            addSignature(node.tableShuffle.signature);
+        }
+        addFunctions(node, node.recordType, node.functions);
         if (node.command != null) {
             commandArguments.addAll(node.command.arguments());
         }
     }
 
-    /** Adds an aggregation without the function that only its reader calls. */
+    /** Adds an aggregation without the result type and function, which only its reader uses. */
     void addCombiner(Node aggregate) {
         addSignature("combiner");
-        addFunctions(
-                aggregate,
-                aggregate.functions.subList(
-                        0, aggregate.functions.size() - (aggregate.hasResultFunction ? 1 : 0)));
+        Node.Combiner combiner = aggregate.combiner;
+        if (combiner == null) {
+            addNode(aggregate);
+        } else {
+            addSignature(combiner.signature());
+            addFunctions(
+                    aggregate,
+                    combiner.accumulatorType(),
+                    aggregate.functions.subList(0, aggregate.functions.size() - 1));
+        }
     }
 
     void addSignature(String signature) {
@@ -44,12 +54,11 @@ final class StageContent {
         operatorNames.clear();
     }
 
-    private void addFunctions(Node node, List<Object> functions) {
-        signatures.add(node.signature + node.tableSignature);
+    private void addFunctions(Node node, Class<?> recordType, List<Object> functions) {
         operatorNames.add(node.name);
         if (node.outputName != null) {
             operatorNames.add(Planner.formatSinkName(node.outputName));
         }
-        operators.add(new OperatorFunctions(node.name, node.recordType, functions));
+        operators.add(new OperatorFunctions(node.name, recordType, functions));
     }
 }

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the stage identities of two jars that differ in the text that replaces EDIT. */
 class StageEditTest {
@@ -68,12 +70,21 @@ class StageEditTest {
             """;
 
     private static final String LOGGER_SOURCE =
-            "package org.slf4j; public class Logger { public void info(String message) {} }";
+            """
+            package org.slf4j;
+
+            class NamedLogger { String name; }
+            public class Logger extends NamedLogger {
+                Logger(Class<?> type) { name = type.getName(); }
+                public String getName() { return name; }
+                public void info(String message) {}
+            }
+            """;
     private static final String LOGGER_FACTORY_SOURCE =
             """
             package org.slf4j;
 
-            public class LoggerFactory { public static Logger getLogger(Class<?> type) { return new Logger(); } }
+            public class LoggerFactory { public static Logger getLogger(Class<?> type) { return new Logger(type); } }
             """;
 
     private final TimeZone defaultZone = TimeZone.getDefault();
@@ -86,8 +97,8 @@ class StageEditTest {
         System.clearProperty("edited.value");
     }
 
-    private List<StageIdentity> identifyStages(String members, String definition, String edit)
-            throws Exception {
+    /** Returns the directory of the class files. */
+    private Path compileClasses(String members, String definition, String edit) throws Exception {
         Path root = Files.createTempDirectory(directory, "build");
         Path classes = Files.createDirectory(root.resolve("classes"));
         String source = SOURCE.replace("MEMBERS", members).replace("DEFINITION", definition);
@@ -108,9 +119,29 @@ class StageEditTest {
                 Files.writeString(root.resolve("Logger.java"), LOGGER_SOURCE),
                 Files.writeString(root.resolve("LoggerFactory.java"), LOGGER_FACTORY_SOURCE),
                 Files.writeString(
+                        Files.createDirectory(root.resolve("log4j")).resolve("Logger.java"),
+                        convertToLog4j(LOGGER_SOURCE)),
+                Files.writeString(
+                        root.resolve("LogManager.java"), convertToLog4j(LOGGER_FACTORY_SOURCE)),
+                Files.writeString(
                         root.resolve("Library.java"), LIBRARY_SOURCE.replace("EDIT", entryValue)));
-        Path jar = root.resolve("job.jar");
+        return classes;
+    }
+
+    private static String convertToLog4j(String source) {
+        return source.replace("org.slf4j", "org.apache.logging.log4j")
+                .replace("LoggerFactory", "LogManager");
+    }
+
+    private List<StageIdentity> identifyStages(String members, String definition, String edit)
+            throws Exception {
+        Path classes = compileClasses(members, definition, edit);
+        Path jar = classes.resolveSibling("job.jar");
         runTool("jar", "-cf", jar, "-C", classes, ".");
+        return identifyStages(jar);
+    }
+
+    private static List<StageIdentity> identifyStages(Path jar) throws Exception {
         try (LoadedJob job = JobLoader.loadJob(jar, "org.example.Edited", Map.of())) {
             return job.getStageGraph().getStageIdentitiesList();
         }
@@ -165,6 +196,8 @@ class StageEditTest {
                     """
                     static final DateTimeFormatter FORMAT = new DateTimeFormatterBuilder().appendInstant(EDIT).toFormatter(); | '' | FORMAT.format(Instant.EPOCH)
                     '' | var format = new DateTimeFormatterBuilder().appendText(java.time.temporal.ChronoField.YEAR, Map.of(1970L, "EDIT")).toFormatter(); | format.format(LocalDate.EPOCH)
+                    '' | var logger = java.util.logging.Logger.getLogger("EDIT"); | logger.getName()
+                    '' | var logger = System.getLogger("EDIT"); | logger.getName()
                     '' | TimeZone.setDefault(new SimpleTimeZone(EDIT, "Lab")); | new Date(0)
                     '' | var zone = TimeZone.getTimeZone("Asia/Tokyo"); zone.setRawOffset(EDIT); TimeZone.setDefault(zone); | new Date(0)
                     public static long getScore() { return EDIT; } | '' | com.vendor.library.Library.describeObject(Edited.class)
@@ -262,10 +295,25 @@ class StageEditTest {
         assertThat(marker).doesNotExist();
     }
 
-    @Test
-    void addedFilterKeepsTheIdentityOfAStageThatLogs() throws Exception {
-        String members =
+    static List<String> listLoggerDeclarations() {
+        String declaration =
                 "static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Edited.class);";
+        return List.of(declaration, convertToLog4j(declaration));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLoggerDeclarations")
+    void loggerNameChangesTheIdentity(String declaration) throws Exception {
+        String members = declaration.replace("Edited.class", "EDIT.class");
+        String definition = "pipeline.range(1).writeText(\"out\", _ -> LOG.getName());";
+
+        assertThat(identifyStages(members, definition, "Long"))
+                .isNotEqualTo(identifyStages(members, definition, "String"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLoggerDeclarations")
+    void addedFilterKeepsTheIdentityOfAStageThatLogs(String members) throws Exception {
         String definition =
                 """
                 pipeline.range(1).map(Long.class, value -> { LOG.info("row"); return value; })
@@ -351,8 +399,145 @@ class StageEditTest {
                         .keyByLong(value -> value).getValues()
                         .writeText("out", value -> value + "EDIT");
                 """;
+        checkEditKeepsFirstStage("", definition);
+    }
+
+    @Test
+    void editOfAnUncalledInstanceMethodOfTheJobKeepsTheIdentity() throws Exception {
+        checkEditKeepsFirstStage(
+                "long getKey(long value) { return value; } String formatRow(long value) { return \"EDIT\"; }",
+                "pipeline.range(1).keyByLong(this::getKey).getValues().writeText(\"out\", this::formatRow);");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    long getScore() { return getWeight(); } long getWeight() { return EDIT; } | '' | getScore()
+                    public String toString() { return "EDIT"; } | '' | this
+                    long getScore() { return 0; } static class Derived extends Edited { long getScore() { return EDIT; } } | Edited job = new Derived(); | job.getScore()
+                    static class Other implements Job, LongSupplier { public void define(Pipeline pipeline) {} public long getAsLong() { return EDIT; } } | LongSupplier job = new Other(); | job.getAsLong()
+                    """)
+    void editOfAReachableInstanceMethodOfAJobChangesTheIdentity(
+            String members, String setup, String expression) throws Exception {
+        editChangesTheIdentityOfAComparableStage(members, setup, expression);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"countByKey(", "aggregateByKey(Long.class, value -> value, Long::sum,"})
+    void editOfTheResultRecordKeepsTheIdentityOfTheCombiner(String aggregation) throws Exception {
+        checkEditKeepsFirstStage(
+                "record Total(long key, long countEDIT) {}",
+                "pipeline.range(1).keyByLong(value -> value).%s Total.class, Total::new).writeTsv(\"out\");"
+                        .formatted(aggregation));
+    }
+
+    /** No function refers to Sum, so only its codec does. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "record Sum(long valueEDIT) {}",
+                "record Sum(long value) { Sum { value += EDIT; } }"
+            })
+    void editOfTheAccumulatorChangesTheIdentityOfTheCombiner(String members) throws Exception {
+        String definition =
+                """
+                Function<Long, Object> create = _ -> null;
+                pipeline.range(1).keyByLong(value -> value)
+                        .aggregateByKey((Class<Object>) (Class<?>) Sum.class, create, (left, _) -> left, Sum.class, (_, sum) -> (Sum) sum)
+                        .writeTsv("out");
+                """;
+
+        assertThat(identifyStages(members, definition, "2").getFirst())
+                .isNotEqualTo(identifyStages(members, definition, "1").getFirst());
+    }
+
+    /** Stage 1 partitions the table, stage 4 has the first join, and stage 7 the second. */
+    @ParameterizedTest
+    @CsvSource({"EDIT, 0, 0, false", "0, EDIT, 0, false", "0, 0, EDIT, true"})
+    void sharedTableDependsOnlyOnItsKeyAndOrder(
+            String keyOffset, String orderOffset, String joinOffset, boolean isExpectedEqual)
+            throws Exception {
+        String definition =
+                """
+                var table = pipeline.range(1).keyByLong(value -> value + %s)
+                        .orderValuesBy(Long.class, value -> value + %s).broadcast();
+                pipeline.range(1).keyByLong(value -> value).semiJoin(table).repartition()
+                        .keyByLong(value -> value).join(table, Long.class, (value, _) -> value + %s)
+                        .writeText("out", value -> "" + value);
+                """
+                        .formatted(keyOffset, orderOffset, joinOffset);
         List<StageIdentity> original = identifyStages("", definition, "1");
         List<StageIdentity> edited = identifyStages("", definition, "2");
+
+        assertThat(edited.get(1).equals(original.get(1))).isEqualTo(isExpectedEqual);
+        assertThat(edited.get(4).equals(original.get(4))).isEqualTo(isExpectedEqual);
+        assertThat(edited.get(7)).isNotEqualTo(original.get(7));
+    }
+
+    @Test
+    @ExpectedToFail("All bytecode of define counts once the definition uses a library")
+    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheDefinitionUses() throws Exception {
+        String members = "static final long OFFSET = com.vendor.library.Library.getValue();";
+        String definition =
+                """
+                pipeline.range(1).keyByLong(_ -> OFFSET + com.vendor.library.Library.getValue())
+                        .getValues() EDIT .writeText("out", value -> "" + value);
+                """;
+
+        assertThat(identifyStages(members, definition, ".filter(value -> value > 0)"))
+                .startsWith(identifyStages(members, definition, "").getFirst());
+    }
+
+    @Test
+    @ExpectedToFail("Nothing proves that an unreadable field is only a cache")
+    void stageWithAPartlyUnreadableConstantIsComparable() throws Exception {
+        checkEditKeepsFirstStage(
+                """
+                record Mapper(long offset, Object cache) {}
+                static final Mapper MAPPER = new Mapper(1, new java.lang.ref.SoftReference<>(null));
+                """,
+                """
+                pipeline.range(1).keyByLong(_ -> MAPPER.offset()).getValues()
+                        .writeText("out", _ -> "EDIT");
+                """);
+    }
+
+    @Test
+    void multiReleaseJarCountsByTheVersionThatIsLoaded() throws Exception {
+        StageIdentity original = identifyMultiReleaseStage("1", "2");
+
+        assertThat(original).isEqualTo(identifyMultiReleaseStage("2", "2"));
+        StageIdentity edited = identifyMultiReleaseStage("1", "3");
+        // The range comes from the loaded class, and the function's digest from its class file.
+        assertThat(edited.getPlanDigest()).isNotEqualTo(original.getPlanDigest());
+        assertThat(edited.getCodeDigest()).isNotEqualTo(original.getCodeDigest());
+    }
+
+    private StageIdentity identifyMultiReleaseStage(String baseEdit, String versionedEdit)
+            throws Exception {
+        String definition = "pipeline.range(EDIT).writeText(\"out\", _ -> \"EDIT\");";
+        Path classes = compileClasses("", definition, baseEdit);
+        Path jar = classes.resolveSibling("job.jar");
+        runTool(
+                "jar",
+                "-cf",
+                jar,
+                "-C",
+                classes,
+                ".",
+                "--release",
+                25,
+                "-C",
+                compileClasses("", definition, versionedEdit),
+                "org/example/Edited.class");
+        return identifyStages(jar).getFirst();
+    }
+
+    private void checkEditKeepsFirstStage(String members, String definition) throws Exception {
+        List<StageIdentity> original = identifyStages(members, definition, "1");
+        List<StageIdentity> edited = identifyStages(members, definition, "2");
 
         assertThat(edited.getFirst()).isEqualTo(original.getFirst());
         assertThat(edited.getFirst().getUnknownOperatorName()).isEmpty();

@@ -1,0 +1,33 @@
+# `--resume` repeated stages that a fix of the last stage did not affect
+
+Found by an independent tester (a model) of resume, with projects of `spotline new`. Each case repeated about 100% of the compute.
+
+| Case | Cause | Fix, and why it reuses nothing stale | Tests |
+| --- | --- | --- | --- |
+| A clean build, with a library | Maven 3.8's default jar plugin writes the build time into `pom.properties`. | The template pins a later plugin. The digest still has the comment, because code can read it. | `JobTemplateIT` |
+| An input of the last stage grows | The limits of all join filters and tables followed the exact size of all sources. | They are rounded up to a power of two, and still compared. | `InputLimitsTest` |
+| The last join of a shared table | The `(table)` stage had all functions of every lookup. | It has the table's key and value order, which is all that it runs. `--rerun` of a lookup selects it unless it was skipped. | `StageEditTest.sharedTableDependsOnlyOnItsKeyAndOrder`; the join tests of `ResumeIT` |
+| The result record of an aggregation | The combiner had the result type. | It has the accumulator type, which is what it encodes. | `StageEditTest.editOfTheResultRecord...`, `editOfTheAccumulator...` |
+| An instance method of the job | Any interface made all virtual methods reachable. | `Job` does not, since it declares only `define`. | `StageEditTest.editOfAnUncalledInstanceMethod...`, `editOfAReachableInstanceMethod...` |
+| A Log4j logger of the job class | Its lookup counted as a use of a library in the definition. | It is exempt like that of SLF4J, since it uses only the class's name and loader. | `StageEditTest.addedFilterKeepsTheIdentityOfAStageThatLogs` |
+
+The opposite test of the last row showed a stale reuse: all loggers had one digest, although a function can output `getName()`.
+A logger now counts by its name (`loggerNameChangesTheIdentity`).
+
+`explain` said "it had not completed" for the named files of a completed job, and named a skipped stage, which it does not list, as the
+reason for a lookup's rerun. `ResumeIT` checks both. Multi-release jars needed only a test.
+
+**Cost:** A limit can be up to twice its former value, within the same maximum. A total that crosses a power of two still reruns the joins.
+
+## Open
+
+Neither rejected rule was built; each has a counterexample.
+
+| Case | Rejected rule | Counterexample |
+| --- | --- | --- |
+| An operator is added to `define`, and both the definition and an earlier stage use a library | Compare only the instructions that call the library | Any branch, loop or assignment in `define` can decide what those calls receive, and the library can keep that in a static field. A sound slice needs a data-flow analysis with aliasing. |
+| | Omit `define` if only the static initializer calls the library | The initializer gives the library a JDK list, which `define` fills. |
+| A stage reads a static `ObjectMapper` | Compare the code that creates a value that cannot be read | That code can read an environment variable or a file, and `define` can configure the value afterwards. |
+| | Skip the fields that cannot be read | They can hold settings as well as caches, and nothing marks which. |
+
+`StageEditTest.addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheDefinitionUses` and `stageWithAPartlyUnreadableConstantIsComparable` are expected to fail.
