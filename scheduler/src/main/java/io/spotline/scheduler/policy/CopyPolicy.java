@@ -19,6 +19,8 @@ import java.util.TreeMap;
 public final class CopyPolicy {
     private static final String COPY_COUNT_INPUT = "copy_count";
 
+    private static final int MAX_CASCADE_COPY_COUNT = 4;
+
     private final Replicator replicator;
 
     CopyPolicy(Replicator replicator) {
@@ -125,7 +127,40 @@ public final class CopyPolicy {
                             .setExpectedGainSeconds(unprotectedSeconds - bestSeconds)
                             .build());
         }
-        replicator.setCopyCount(stage, stage.copies.chosenCount);
+        applyCopyCount(stage, model, stage.copies.chosenCount);
+    }
+
+    /**
+     * Raises {@code copyCount} for a stage whose rebuild does not end. The model is linear in the
+     * loss rate, while losses can reopen a chain's levels faster than they close. So each time that
+     * readers have waited as long as the whole chain and one copy take, the stage gets another.
+     */
+    private void applyCopyCount(StageRun stage, CostModel model, int copyCount) {
+        StageRisk risk = stage.risk;
+        boolean isBlocking =
+                stage.isCompleted()
+                        && !stage.lineage.missingIndexes.isEmpty()
+                        && stage.consumers.stream().anyMatch(StageRun::isBehindRebuild);
+        if (isBlocking && risk.lastBlockingMicros > 0) {
+            risk.blockingSeconds += (model.nowMicros() - risk.lastBlockingMicros) / 1e6;
+        }
+        risk.lastBlockingMicros = isBlocking ? model.nowMicros() : 0;
+        double recoverySeconds =
+                stage.checkpoint.state == CheckpointState.SAVED
+                        ? model.estimateStoreSeconds(stage.results.estimateStoredBytes())
+                        : risk.unsavedSeconds;
+        int addedCount =
+                (int)
+                        (risk.blockingSeconds
+                                / (recoverySeconds
+                                        + model.estimateLevelSeconds(stage)
+                                        + model.estimateCopySeconds(stage)));
+        int minCount = 0;
+        if (addedCount > 0 && stage.hasActiveReader()) {
+            int maxCount = Math.min(model.findMaxCopyCount(stage), stage.copies.maxCount);
+            minCount = Math.min(maxCount, 1 + Math.min(addedCount, MAX_CASCADE_COPY_COUNT - 1));
+        }
+        replicator.setCopyCount(stage, Math.max(minCount, copyCount));
     }
 
     /**
@@ -231,7 +266,7 @@ public final class CopyPolicy {
             return;
         }
         if (model.estimateSpareCapacityFraction(stage.job) == 0) {
-            replicator.setCopyCount(stage, 0);
+            applyCopyCount(stage, model, 0);
             return;
         }
         int copyCount = Math.max(1, stage.copies.chosenCount);
@@ -248,8 +283,9 @@ public final class CopyPolicy {
                         > rates.computeTotalLossRate()
                                 * CostModel.countStoredCopies(stage, copyCount)
                                 * model.estimateCopySeconds(stage);
-        replicator.setCopyCount(
+        applyCopyCount(
                 stage,
+                model,
                 isRepaired
                         ? copyCount
                         : isRebuildExposed(stage, model) ? Math.min(2, copyCount) : 0);

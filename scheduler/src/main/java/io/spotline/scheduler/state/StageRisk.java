@@ -22,4 +22,10 @@ public final class StageRisk {
     public double burstReadRate;
 
     public double lossReadRate;
+
+    /** The total time for which all tasks of a consumer have waited for lost partitions. */
+    public double blockingSeconds;
+
+    /** The time of the last evaluation, if they waited then; otherwise 0. */
+    public long lastBlockingMicros;
 }
