@@ -11,10 +11,13 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A job that makes every scheduler throw does not block the other jobs. */
 class SchedulerFailureTest extends SingleMemberFixture {
+    private final AtomicInteger failureCount = new AtomicInteger();
+
     @Test
     void failsOnlyTheJobWithWhichTheSchedulerThrows() throws Exception {
         String validJobId = group.submitJob("valid");
@@ -26,6 +29,7 @@ class SchedulerFailureTest extends SingleMemberFixture {
         waitUntil(
                 "the job is excluded",
                 () -> group.getJob(faultyJobId).getStallReason().contains("injected failure"));
+        waitUntil("the job is readmitted", () -> failureCount.get() > 3);
 
         assertThat(group.waitForJobEnd(faultyJobId).getFailure().getMessage())
                 .contains("the scheduler fails", "injected failure");
@@ -38,7 +42,7 @@ class SchedulerFailureTest extends SingleMemberFixture {
         }
     }
 
-    private static Scheduler injectFailure(Scheduler scheduler, String jobId) {
+    private Scheduler injectFailure(Scheduler scheduler, String jobId) {
         return (Scheduler)
                 Proxy.newProxyInstance(
                         Scheduler.class.getClassLoader(),
@@ -49,6 +53,7 @@ class SchedulerFailureTest extends SingleMemberFixture {
                                             instanceof SchedulerEvent.RecordCommitted(var record)
                                     && record.hasJobSubmitted()
                                     && Identifiers.formatId(record.getJobId()).equals(jobId)) {
+                                failureCount.incrementAndGet();
                                 throw new IllegalStateException("injected failure");
                             }
                             return method.invoke(scheduler, arguments);

@@ -172,6 +172,7 @@ final class SchedulerComponents {
                         fleet,
                         progress,
                         divisions,
+                        diskArbiter,
                         health,
                         new FailureRule(fleet, outages, expectedWorkers),
                         outbox);

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.scheduler.health.HealthMonitor;
+import io.spotline.scheduler.progress.DiskArbiter;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.state.Attempt;
@@ -44,6 +45,7 @@ public final class FailureHandler {
     private final Fleet fleet;
     private final JobProgress progress;
     private final Divisions divisions;
+    private final DiskArbiter diskArbiter;
     private final HealthMonitor health;
     private final Outbox outbox;
 
@@ -51,6 +53,7 @@ public final class FailureHandler {
             Fleet fleet,
             JobProgress progress,
             Divisions divisions,
+            DiskArbiter diskArbiter,
             HealthMonitor health,
             FailureRule rule,
             Outbox outbox) {
@@ -58,6 +61,7 @@ public final class FailureHandler {
         this.health = health;
         this.fleet = fleet;
         this.progress = progress;
+        this.diskArbiter = diskArbiter;
         this.divisions = divisions;
         this.outbox = outbox;
     }
@@ -158,7 +162,11 @@ public final class FailureHandler {
         if (!rule.isConclusive(task, faults)) {
             return;
         }
-        if (fault.isOnFullDisk() && divisions.freeDiskSpace(task.stage.job)) {
+        // No eviction helps a stage that exceeds the disks by itself.
+        if (fault.isOnFullDisk()
+                && task.stage.progress.exceededWorkerCount == 0
+                && (divisions.freeDiskSpace(task.stage.job)
+                        || diskArbiter.evictLaterStages(task.stage.job))) {
             // As after a result, the earlier faults of all tasks on full disks no longer count.
             task.stage.job.lastResultMicros = fault.timeMicros() + 1;
         } else {

@@ -69,7 +69,8 @@ public final class GapDispatcher {
                             boolean isBlocked = task.stage.inputEdges.blocksTask(task);
                             for (Division.Gap gap : mergeGaps(task, taskGaps)) {
                                 if (!(isBlocked && task.needsInputs(gap.extracts()))
-                                        && runningJobs.contains(task.stage.job)) {
+                                        && runningJobs.contains(task.stage.job)
+                                        && !task.stage.isYieldingDisks()) {
                                     gaps.add(new TaskGap(task, gap));
                                 }
                             }

@@ -139,6 +139,7 @@ public final class TaskDispatcher {
                 }
                 boolean isReady =
                         !current.inputEdges.blocksAllTasks()
+                                && !current.isYieldingDisks()
                                 && !CheckpointPolicy.isWaitingForCheckpoint(current);
                 if (isReady && current.localityDelay.isActive(outbox.getNowMicros())) {
                     if (leaseLocalTask(current)) {
@@ -313,7 +314,10 @@ public final class TaskDispatcher {
         Deque<Task> tasks =
                 job.runnableStages.stream()
                         .takeWhile(StageRun::isCompleted)
-                        .filter(stage -> !stage.inputEdges.blocksAllTasks())
+                        .filter(
+                                stage ->
+                                        !stage.inputEdges.blocksAllTasks()
+                                                && !stage.isYieldingDisks())
                         .flatMap(
                                 stage ->
                                         stage.lineage.runnableRanks.stream()
@@ -381,7 +385,9 @@ public final class TaskDispatcher {
             if (!stage.isCompleted() || leaseBudget <= 0) {
                 return;
             }
-            if (stage.lineage.runnableRanks.isEmpty() || !stage.inputEdges.blocksAllTasks()) {
+            if (stage.lineage.runnableRanks.isEmpty()
+                    || !stage.inputEdges.blocksAllTasks()
+                    || stage.isYieldingDisks()) {
                 continue;
             }
             Map<WorkerState, Integer> leaseCounts = new HashMap<>();

@@ -6,16 +6,20 @@ import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outages;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import io.spotline.scheduler.stripe.ShardCatalog;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Ends the deadlock of jobs that each wait for the disk space of the other's data. The job with the
  * lowest priority, or the youngest, loses its files on the workers and is suspended until the first
- * has ended.
+ * has ended. The stages of one job take turns in the same way, if a rebuild does not fit.
  */
 public final class DiskArbiter {
     /** Evictions, deletions and the running attempts of other jobs get this long to free a disk. */
@@ -74,16 +78,49 @@ public final class DiskArbiter {
         job.awaitedJob = awaitedJob;
         outbox.logMessage(
                 job.id, "the disks cannot hold the data of all jobs; evicting this one's");
-        job.runningStages.stream()
+        evictStages(job.stages);
+    }
+
+    /**
+     * Makes room for the earliest pending rebuild of {@code job}, which fitted before the later
+     * stages existed. Those lose their files, and are rebuilt in the order of their completion.
+     *
+     * @return whether a file was deleted
+     */
+    public boolean evictLaterStages(JobRun job) {
+        StageRun earliest =
+                job.retainedStages.stream()
+                        .filter(StageRun::hasPendingRebuild)
+                        .min(Comparator.comparingLong(stage -> stage.progress.endMicros))
+                        .orElse(null);
+        if (earliest == null) {
+            return false;
+        }
+        outbox.logMessage(
+                job.id,
+                "the disks cannot hold the rebuild of " + earliest + "; evicting all later stages");
+        List<StageRun> laterStages =
+                job.stages.stream().filter(earliest::wasCompletedBefore).toList();
+        laterStages.forEach(stage -> stage.lineage.yieldsToEarlierStages = true);
+        return evictStages(laterStages);
+    }
+
+    private boolean evictStages(List<StageRun> stages) {
+        stages.stream()
                 .flatMap(stage -> stage.attempts.stream())
                 .toList()
                 .forEach(attempts::cancelAttempt);
-        job.stages.forEach(shards::deleteGrid);
+        stages.forEach(shards::deleteGrid);
+        Set<StageRun> stageSet = new HashSet<>(stages);
+        boolean hasDeletedFile = false;
         for (WorkerState worker : fleet.getWorkers()) {
-            worker.partitions.stream()
-                    .filter(file -> file.stage.job == job)
-                    .toList()
-                    .forEach(file -> catalog.deleteCopy(file, worker));
+            List<Partition> files =
+                    worker.partitions.stream()
+                            .filter(file -> stageSet.contains(file.stage))
+                            .toList();
+            files.forEach(file -> catalog.deleteCopy(file, worker));
+            hasDeletedFile |= !files.isEmpty();
         }
+        return hasDeletedFile;
     }
 }

@@ -21,4 +21,7 @@ public final class StageLineage {
 
     /** The number of output edges whose consumer no longer retains its inputs. */
     public int releasedConsumerCount;
+
+    /** Whether the stage yields the disks to the rebuilds of stages that were completed earlier. */
+    public boolean yieldsToEarlierStages;
 }

@@ -296,6 +296,28 @@ public final class StageRun {
         return lineage.releasedConsumerCount < consumers.size();
     }
 
+    public boolean hasPendingRebuild() {
+        return isCompleted()
+                && !(lineage.runnableRanks.isEmpty()
+                        && lineage.restorableIndexes.isEmpty()
+                        && attempts.isEmpty());
+    }
+
+    public boolean wasCompletedBefore(StageRun other) {
+        return isCompleted()
+                && (!other.isCompleted() || progress.endMicros < other.progress.endMicros);
+    }
+
+    /** Returns whether the stage may neither run nor be restored, for lack of disk space. */
+    public boolean isYieldingDisks() {
+        return lineage.yieldsToEarlierStages
+                && job.retainedStages.stream()
+                        .anyMatch(
+                                other ->
+                                        other.hasPendingRebuild()
+                                                && other.wasCompletedBefore(this));
+    }
+
     /** Returns whether tasks of this stage wait for the rebuild or the restore of a whole input. */
     public boolean isBehindRebuild() {
         return inputEdges.hasDemandingTask() && inputEdges.blocksAllTasks();

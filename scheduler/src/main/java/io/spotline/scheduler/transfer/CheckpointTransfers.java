@@ -361,8 +361,10 @@ public final class CheckpointTransfers {
     private void startRestores(JobRun job) {
         int maxRestoreCount =
                 Math.min(MAX_RESTORE_COUNT, RESTORES_PER_WORKER * fleet.getWorkersByLoad().size());
-        while (!job.restorableStages.isEmpty() && restoresById.size() < maxRestoreCount) {
-            StageRun stage = job.restorableStages.first();
+        for (StageRun stage : List.copyOf(job.restorableStages)) {
+            if (restoresById.size() >= maxRestoreCount || stage.isYieldingDisks()) {
+                continue;
+            }
             List<WorkerState> workers =
                     fleet.getWorkersByLoad().stream().filter(fleet::mayUseStore).toList();
             for (int index;

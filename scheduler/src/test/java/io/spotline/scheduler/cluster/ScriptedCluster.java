@@ -47,6 +47,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Drives a scheduler step by step: records commit at once, and tasks finish when a test says so.
@@ -80,6 +81,7 @@ final class ScriptedCluster {
     boolean decidesCommits = true;
 
     StageGraph graphOptions = StageGraph.getDefaultInstance();
+    Consumer<StageGraph.Builder> graphEditor = _ -> {};
 
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
@@ -180,6 +182,7 @@ final class ScriptedCluster {
                 stage.addInputsBuilder().setStageIndex(index - 1).setKind(kind);
             }
         }
+        graphEditor.accept(graph);
         JobSubmitted.Builder submission =
                 JobSubmitted.newBuilder()
                         .setGraph(graph)
