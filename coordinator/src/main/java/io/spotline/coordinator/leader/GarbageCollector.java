@@ -13,14 +13,18 @@ import org.slf4j.LoggerFactory;
  */
 final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
-    private static final Duration INTERVAL = Duration.ofMinutes(10);
+
+    /** A takeover has the store to itself, and a short tenure still has a collection. */
+    private static final Duration INITIAL_DELAY = Duration.ofSeconds(10);
+
+    private static final Duration INTERVAL = Duration.ofMinutes(5);
 
     private GarbageCollector() {}
 
     /** Runs until the thread is interrupted. */
     static void runCollections(Leader leader, LeaderContext context) throws InterruptedException {
-        while (true) {
-            Thread.sleep(INTERVAL);
+        for (Duration delay = INITIAL_DELAY; ; delay = INTERVAL) {
+            Thread.sleep(delay);
             try {
                 new DecisionLog(context.store(), context.layout())
                         .emptyOldEntries(leader.getState().getDecisionNumberHint());
