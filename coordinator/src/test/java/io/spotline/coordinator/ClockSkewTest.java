@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall times across leaders whose system clocks differ. */
 class ClockSkewTest {
@@ -34,6 +35,44 @@ class ClockSkewTest {
 
             assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
             assertThat(group.waitForJobEnd(jobId).getWallSeconds()).isPositive();
+        }
+    }
+
+    @Test
+    void keepsWallTimeOfAStoreOutageAfterRecoveryOnAClockThatIsBehind() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            long startNanos = System.nanoTime();
+            String jobId = group.submitJob("output");
+            group.store.isDown = true;
+            waitUntil("the job has waited for 5 s", () -> group.getJob(jobId).getWallSeconds() > 5);
+            double wallSeconds = group.getJob(jobId).getWallSeconds();
+            group.stopMember(0);
+            group.wipeMember(0);
+            group.store.isDown = false;
+
+            Coordinator.recoverGroup(group.getStoreUri());
+            group.clockOffsetsByIndex.put(0, Duration.ofMinutes(-10));
+            group.startAllMembers();
+
+            assertThat(group.getJob(jobId).getWallSeconds())
+                    .isBetween(wallSeconds, (System.nanoTime() - startNanos) / 1e9 + 1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A restarted coordinator takes a forward step of its clock for downtime.")
+    void ignoresAForwardClockStepDuringARestart() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            String jobId = group.submitJob("output");
+            group.stopMember(0);
+
+            group.clockOffsetsByIndex.put(0, Duration.ofHours(1));
+            group.startAllMembers();
+
+            assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+            assertThat(group.waitForJobEnd(jobId).getWallSeconds()).isLessThan(1800);
         }
     }
 

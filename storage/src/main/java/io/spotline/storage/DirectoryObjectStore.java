@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +27,11 @@ final class DirectoryObjectStore implements ObjectStore {
 
     interface FileOperation<T> {
         T apply(Path path) throws IOException;
+    }
+
+    @Override
+    public Instant readModificationTime(String uri) throws IOException {
+        return runOperation(uri, file -> Files.getLastModifiedTime(file).toInstant());
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,9 @@ public interface ObjectStore extends AutoCloseable {
     default ObjectInfo headObject(String uri) throws IOException {
         return findObject(uri).orElseThrow(() -> new ObjectNotFoundException(uri, null));
     }
+
+    /** Returns when the object was written, on the store's clock. S3 truncates it to seconds. */
+    Instant readModificationTime(String uri) throws IOException;
 
     /**
      * Lists objects whose URIs start with {@code prefix}; end it with a slash to list a directory.

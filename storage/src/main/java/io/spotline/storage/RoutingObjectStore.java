@@ -3,11 +3,17 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Optional;
 
 /** Forwards each call about a single object to the store that holds it. */
 abstract class RoutingObjectStore implements ObjectStore {
     abstract ObjectStore selectStore(String uri) throws IOException;
+
+    @Override
+    public Instant readModificationTime(String uri) throws IOException {
+        return selectStore(uri).readModificationTime(uri);
+    }
 
     @Override
     public Optional<ObjectInfo> findObject(String uri) throws IOException {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
@@ -44,6 +45,18 @@ final class S3ObjectStore implements ObjectStore {
         deleter = new S3Deleter(client, requests);
         uploader = new S3Uploader(client, requests, config.partBytes());
         partBytes = config.partBytes();
+    }
+
+    @Override
+    public Instant readModificationTime(String uri) throws IOException {
+        return requests.sendWithRetries(
+                        uri,
+                        _ ->
+                                client.headObject(
+                                        head ->
+                                                head.bucket(StorageUris.getBucket(uri))
+                                                        .key(StorageUris.getKey(uri))))
+                .lastModified();
     }
 
     @Override

@@ -75,6 +75,12 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         appender.commitTenureStart(start.setLeaderEpoch(leaderEpoch).build());
         lastEntry = last;
         appendEntry();
+        if (start.hasRestoredState() && state.getJobs().stream().anyMatch(job -> !job.isEnded())) {
+            long estimatedMicros = context.clusterClock().estimateLeaderMicros();
+            long loggedMicros =
+                    retryRequest(() -> log.estimateLeaderMicros(lastEntry, state::isJobUnfinished));
+            context.clusterClock().correctLag(loggedMicros - estimatedMicros);
+        }
         return leaderEpoch;
     }
 

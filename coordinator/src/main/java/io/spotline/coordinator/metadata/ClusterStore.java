@@ -10,6 +10,7 @@ import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -93,6 +94,11 @@ public final class ClusterStore implements ObjectStore {
                     update.sendUpdate();
                     return true;
                 });
+    }
+
+    @Override
+    public Instant readModificationTime(String uri) throws IOException {
+        return sendChecked(uri, () -> store.readModificationTime(uri));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
@@ -47,5 +48,20 @@ public record JobMetadata(List<StateRecord> records) {
 
     public boolean isEnded() {
         return findRecord(RecordCase.JOB_ENDED).isPresent();
+    }
+
+    /** Gives {@code report} the compute and billed times of {@code accounting}. */
+    public static void copyAccountedTimes(JobReport accounting, JobReport.Builder report) {
+        report.clearDollarBill()
+                .setFleetSlotSeconds(accounting.getFleetSlotSeconds())
+                .setVerificationSeconds(accounting.getVerificationSeconds())
+                .setComputeSeconds(accounting.getComputeSeconds())
+                .setRecomputedSeconds(accounting.getRecomputedSeconds())
+                .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())
+                .setBilledSlotSeconds(accounting.getBilledSlotSeconds())
+                .setPriceWeightedWorkerSeconds(accounting.getPriceWeightedWorkerSeconds());
+        if (accounting.hasDollarBill()) {
+            report.setDollarBill(accounting.getDollarBill());
+        }
     }
 }

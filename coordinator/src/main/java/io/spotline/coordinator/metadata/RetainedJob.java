@@ -120,7 +120,7 @@ final class RetainedJob {
     void addRecord(StateRecord added) {
         long sequence = added.getSequence();
         if (added.getRecord().hasJobEnded()) {
-            added = addRetainedData(addSavedCheckpoints(added));
+            added = addRetainedData(addSavedCheckpoints(raiseTimes(added)));
             removeProgressRecords();
         } else if (added.getRecord().hasDataSaved()) {
             DataSaved saved = added.getRecord().getDataSaved();
@@ -189,6 +189,23 @@ final class RetainedJob {
                 stage.setCheckpointState("saved");
                 report.setSavedCheckpointCount(report.getSavedCheckpointCount() + 1);
             }
+        }
+        return result.build();
+    }
+
+    /** An accounting record, whose times a client may have seen, can overtake the final report. */
+    private StateRecord raiseTimes(StateRecord end) {
+        Long sequence = sequencesBySlot.get(new Slot(RecordCase.ACCOUNTING, 0));
+        if (sequence == null) {
+            return end;
+        }
+        JobReport accounting =
+                Objects.requireNonNull(recordsBySequence.get(sequence)).getRecord().getAccounting();
+        StateRecord.Builder result = end.toBuilder();
+        JobReport.Builder report = result.getRecordBuilder().getJobEndedBuilder();
+        if (accounting.getWallSeconds() > report.getWallSeconds()) {
+            JobMetadata.copyAccountedTimes(
+                    accounting, report.setWallSeconds(accounting.getWallSeconds()));
         }
         return result.build();
     }

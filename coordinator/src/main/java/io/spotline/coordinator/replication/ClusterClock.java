@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,12 @@ public final class ClusterClock {
     private static final long OFFSET_TOLERANCE_MICROS = 1_000_000;
     private static final long CALIBRATION_INTERVAL_MICROS = 1_000_000;
     private static final long MAX_DELAY_VARIATION_MICROS = 100_000;
+
+    /** The resolution of modification times on S3. */
+    private static final long MIN_LAG_MICROS = 1_000_000;
+
+    /** A longer lag results from a copy of the store that has changed its modification times. */
+    private static final long MAX_LAG_MICROS = TimeUnit.DAYS.toMicros(1);
 
     /** {@code originMicros} is {@code timeMicros} minus the monotonic clock at the arrival. */
     private record Entry(long timeMicros, long originMicros) {}
@@ -89,6 +96,16 @@ public final class ClusterClock {
     /** Records an entry from the disk. Its age is unknown, so it is only a lower bound. */
     synchronized void recordReplayedEntry(long timeMicros) {
         replayedOriginMicros = timeMicros - getMonotonicMicros();
+    }
+
+    /**
+     * Advances the estimate by the {@code lagMicros} that the store's clock shows. A member of a
+     * recovered group may never have seen the previous leader's clock.
+     */
+    public synchronized void correctLag(long lagMicros) {
+        if (lagMicros > MIN_LAG_MICROS && lagMicros < MAX_LAG_MICROS) {
+            originMicros = Math.max(originMicros, replayedOriginMicros) + lagMicros;
+        }
     }
 
     public synchronized long estimateLeaderMicros() {

@@ -65,6 +65,24 @@ class MetadataStateTest {
     }
 
     @Test
+    void keepsTimesOfAnAccountingThatOvertakesTheEnd() {
+        submitJob(1, "a", "s3://b/out");
+        JobReport accounting =
+                JobReport.newBuilder()
+                        .setWallSeconds(3)
+                        .setComputeSeconds(4)
+                        .setBilledWorkerSeconds(5)
+                        .build();
+        applyRecord(createRecord(1).setAccounting(accounting));
+
+        endJob(1, JobStates.CANCELLED);
+
+        assertThat(state.findJob(1).orElseThrow().findRecord(MetadataRecord.RecordCase.JOB_ENDED))
+                .map(MetadataRecord::getJobEnded)
+                .contains(accounting.toBuilder().setState(JobStates.CANCELLED).build());
+    }
+
+    @Test
     void reservesKeysAndNestedOutputs() {
         submitJob(1, "a", "s3://b/out");
 

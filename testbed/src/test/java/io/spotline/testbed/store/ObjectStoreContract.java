@@ -31,6 +31,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -152,6 +153,15 @@ abstract class ObjectStoreContract implements ExportContract {
                 .isInstanceOf(ObjectNotFoundException.class)
                 .hasMessageContaining(base + "absent");
         store.deleteObject(base + "absent");
+    }
+
+    @Test
+    void readsTheModificationTime() throws IOException {
+        Instant startTime = Instant.now();
+        store.putBytes(base + "timed", new byte[1]);
+
+        assertThat(store.readModificationTime(base + "timed"))
+                .isBetween(startTime.minusSeconds(2), Instant.now());
     }
 
     @Test
