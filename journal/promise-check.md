@@ -398,3 +398,22 @@ Seeds 4831-4840, 6821-6823, 7821-7822, 8821-8822, 9822-9823, 10822-10823, 11841-
 - 13845: the leader changed while no worker was up, and two jobs were submitted to the new one. By reading, `FailureHandler.countTaskFault` then expects
   no further workers: this leader has never seen a larger fleet, and the jobs have had no leader change. Three faults on the one broken worker failed them.
 - 15116: too little compute time in a resumed job after a leader kill. It looks like the omitted rebuilds above; its history was not examined.
+
+## The bounds on compute time
+
+The first tighter bounds passed release 0.3.0 in three runs with one worker, three clients and tasks of 1 s, under pauses, kills and held uploads. Each job alone stayed below the
+slots' time, and a rebuild counted only if the first execution's worker had survived. Seeds from 18000 now run one job at a time, and the
+[bounds are tighter](bugs/checker-exemptions-too-wide.md#further-narrowing). Measured, one run each:
+
+| Seed | Fault | Release 0.3.0 | `f93f336` |
+| --- | --- | --- | --- |
+| 18000 | Pauses beyond the worker timeout (8.1) | 111.1 s, expected at most 105.0 | Passed |
+| 18001 | Rebuilds that end without a leader (8.2) | 95.1 s, expected at least 107.3 | Passed |
+| 18002 | Held uploads (8.1) | 107.5 s, expected at most 95.1 | Passed |
+| 18003 | A worker lost with all coordinators | Passed | Passed |
+
+The bound from the task log was added after 18002 had passed on 0.3.0. The bound from earlier reports got its tolerance of 0.25 s per slot after 18003 had missed it by 0.01 s. The table shows the same histories under the final checks.
+
+At `88dc668`, seed 13845 passed, but 15116 and 21009 failed `monotonic_times`: an unlogged end lowered the wall time. At `f93f336`, seeds 34, 13845 and 15116 passed, and 21009 omitted the
+[tasks of silent workers](bugs/compute-time-counted-twice-or-omitted.md). At `47b408c`, 8811 passed at a load average of about 140, and 15503 showed [a clock step](bugs/clock-step-during-restart.md).
+Of the other new seeds, 21001 to 21026, 15501 to 15505, 9851 and 11851, none failed. Seeds 21001 to 21008 ran with the earlier checks.

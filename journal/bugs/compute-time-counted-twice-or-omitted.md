@@ -11,8 +11,12 @@ Found by independent testers (models) of reports and of the request history, and
 | The times stood still while a publication was retried. | A job that was ending had no accounting. | It has until its end. | `replicatesTimesWhileTheOutputIsPublished` |
 | The wall time stood still during a store outage. | Replies showed only logged times. | It follows the leader's clock. The compute and billed times stay at their logged values, and `accounted_wall_seconds` gives their age. | `ComputeTimeTest.advancesWallTimeWhileANewLeaderAwaitsWorkers`, `WebPageIT` |
 | A worker's results were omitted if two leaders and then the worker died (checker seed 34). | A leader replicated nothing while it awaited workers. | After registrations it repeats the last accounting record, with a provisional compute time. | `countsAResultThatOnlyAShortLivedLeaderHasSeen` |
-| A worker that died with the leader lost replicated time too: 40 s instead of 50 s. Found by a developer (a model), by reading. | The new leader took the larger of the replicated time and the workers' time, so the survivors' later work replaced the lost worker's. | A registration lists when its latest attempts held their slots. The leader adds the time after the record, if a worker stays absent. | `keepsTheTimeOfAWorkerThatDiesWithTheLeader` |
+| A worker that died with the leader lost replicated time too: 40 s instead of 50 s. Found by a developer (a model), by reading; one real run did not show it. | The new leader took the larger of the replicated time and the workers' time, so the survivors' later work replaced the lost worker's. | A registration lists when its latest attempts held their slots. The leader adds the time after the record, if a worker stays absent. | `keepsTheTimeOfAWorkerThatDiesWithTheLeader` |
 | The wall time fell by 1.2 s under one leader (checker seed 15116, after the fix of the wall time above). | An unlogged end had removed the accounting record, which left the leader's clock less 2 s. | The end's own wall time counts. | `StoreOutageTest.keepsWallTimeWhileTheEndIsUnlogged` |
+| A final report could have lower times than an earlier reply. Found by reading. | An accounting record could be committed between the report's creation and its commit. | The state machine gives the end the later times. | `MetadataStateTest.keepsTimesOfAnAccountingThatOvertakesTheEnd` |
+
+**Open: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`). The leader had not heard of their start, so it cannot tell them
+from leases that never ran. A wait for the worker timeout would cover only short partitions, and delay each failure and cancellation. It was not tried.
 
 **Open: compute and billed times stand still in a store outage** (`StoreOutageTest.advancesBilledTime`). They cannot advance, never decrease and be true. Take two runs, in which
 all coordinators and workers lose their disks at the start of an outage, or at its end. Both leave the same store, so a recovered group reports the same times. If the second run
@@ -22,5 +26,4 @@ A cumulative meter on each worker would be exact, but needs a replicated reading
 
 The first fix of the wall time took it from the replicated accounting alone. The checker's seed 31 then saw it fall after a recovery, until the first accounting.
 
-**Cost:** the wall time can fall back if the group is recovered after a store outage by a coordinator whose clock is behind. Unlogged compute and billed times
-could fall after any such recovery, so they are still not shown. A registration grows by up to 256 attempts and 256 slot periods per job.
+**Cost:** a registration grows by up to 256 attempts and 256 slot periods per job.

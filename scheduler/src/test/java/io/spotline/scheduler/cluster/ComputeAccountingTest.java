@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.spotline.protocol.message.EndedAttempt;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only task of a job's first stage has run for 20 s on worker 1. */
 class ComputeAccountingTest {
@@ -196,6 +198,31 @@ class ComputeAccountingTest {
         cluster.registerWorker(describeRunningTask(29));
 
         assertTimes(59, 0);
+    }
+
+    @Test
+    @ExpectedToFail("A final report does not wait for a silent worker.")
+    void countsATaskWhoseWorkerIsSilentWhenTheJobFails() {
+        cluster = new ScriptedCluster();
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        ScriptedCluster.Lease silentLease = cluster.leases.getFirst();
+        task = silentLease.task();
+        cluster.advanceTime(2 * SECOND_MICROS);
+
+        cluster.failTask(
+                cluster.leases.getLast(), FailureKind.FAILURE_KIND_FATAL, "the input has changed");
+        WorkerEvent.Builder result = WorkerEvent.newBuilder();
+        result.getTaskSucceededBuilder()
+                .setAttemptId(task.getAttemptId())
+                .setPartition(createResult(1));
+        cluster.reportEvent(silentLease.workerId(), result);
+
+        assertThat(cluster.records)
+                .filteredOn(MetadataRecord::hasJobEnded)
+                .map(record -> record.getJobEnded().getComputeSeconds())
+                .containsExactly(1.0);
     }
 
     private void startTwoTasksAndLoseLeader() {
