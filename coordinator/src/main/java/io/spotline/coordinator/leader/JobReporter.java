@@ -138,10 +138,8 @@ final class JobReporter {
             return report;
         }
         JobReport accounting = leader.getDecisions().getLoggedAccounting(job.getJobId());
-        JobReport.Builder logged = report.toBuilder().clearDollarBill();
-        if (accounting.hasDollarBill()) {
-            logged.setDollarBill(accounting.getDollarBill());
-        }
+        JobReport.Builder logged = report.toBuilder();
+        JobMetadata.copyAccountedTimes(accounting, logged);
         double wallSeconds =
                 job.records().stream()
                         .map(StateRecord::getRecord)
@@ -157,13 +155,6 @@ final class JobReporter {
         wallSeconds = Math.max(wallSeconds, report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
         return logged.setWallSeconds(wallSeconds)
                 .setAccountedWallSeconds(accounting.getWallSeconds())
-                .setFleetSlotSeconds(accounting.getFleetSlotSeconds())
-                .setVerificationSeconds(accounting.getVerificationSeconds())
-                .setComputeSeconds(accounting.getComputeSeconds())
-                .setRecomputedSeconds(accounting.getRecomputedSeconds())
-                .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())
-                .setBilledSlotSeconds(accounting.getBilledSlotSeconds())
-                .setPriceWeightedWorkerSeconds(accounting.getPriceWeightedWorkerSeconds())
                 .build();
     }
 
