@@ -85,6 +85,34 @@ class ExactRecordsTest {
     }
 
     @Test
+    void comparesALaterHeaderWithOtherFiles() throws Exception {
+        assertLaterConflictIsRefused("b", "a");
+        assertLaterConflictIsRefused("a", "b");
+    }
+
+    @Test
+    @ExpectedToFail("Only the first file's task knows the other files of the glob")
+    void comparesALaterHeaderWithAnotherLaterFile() throws Exception {
+        writeInput("a.sam", CONTIG + READ);
+        assertLaterConflictIsRefused("b", "c");
+    }
+
+    private void assertLaterConflictIsRefused(String concatenatedName, String otherName)
+            throws IOException {
+        writeInput(concatenatedName + ".sam", CONTIG + READ + "@SQ\tSN:other\tLN:6\n" + READ);
+        writeInput(otherName + ".sam", CONTIG + "@SQ\tSN:other\tLN:5\n" + READ);
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.read(directory + "/*.sam", new SamFormat())
+                                                        .map(
+                                                                String.class,
+                                                                read -> read.readName())))
+                .hasMessageContaining("contig other");
+    }
+
+    @Test
     void emitsLaterHeader() throws Exception {
         String file = writeInput("a", CONTIG + READ + CONTIG + READ + "@RG\tID:2\n" + READ);
         assertThat(

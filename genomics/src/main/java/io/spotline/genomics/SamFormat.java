@@ -86,6 +86,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                 MANDATORY_COLUMN_COUNT + 1,
                 lines -> {
                     if (!isHeaderLine(lines)) {
+                        definitions.markRecord();
                         return false;
                     }
                     if (comparesHeaders) {

@@ -91,6 +91,7 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
                 columnCount,
                 lines -> {
                     if (!checkHeaderLine(lines, header)) {
+                        definitions.markRecord();
                         return false;
                     }
                     if (comparesHeaders) {
