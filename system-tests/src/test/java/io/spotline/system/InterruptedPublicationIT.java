@@ -1,0 +1,36 @@
+package io.spotline.system;
+
+import static io.spotline.system.TestCluster.OUTPUT_URI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.OutputLayout;
+import io.spotline.testbed.store.FaultRule;
+import io.spotline.testsupport.Conditions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A leader dies during the PUT of a manifest. */
+class InterruptedPublicationIT extends WorkerFaultFixture {
+    @Test
+    @ExpectedToFail("The store looks the same as after the move of a published output")
+    void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_BEFORE));
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+
+        cluster.store.deletePrefix(OUTPUT_URI);
+        cluster.revokeLeader(List.of());
+
+        JobReport report =
+                cluster.awaitReport(
+                        jobId, "the job has ended", job -> JobStates.isTerminal(job.getState()));
+        assertThat(cluster.store.findObject(OutputLayout.getManifestUri(OUTPUT_URI)).isPresent())
+                .as("the manifest exists in state=%s", report.getState())
+                .isEqualTo(report.getState().equals(JobStates.COMPLETED));
+    }
+}
