@@ -2,19 +2,17 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/**
- * Keeps uploads, exports and jobs out of committed outputs. Reads each directory's manifest once.
- */
+/** Keeps uploads, exports and jobs out of committed outputs. Caches manifests. Thread-safe. */
 public final class CommittedOutputs {
     private final ObjectStore store;
-    private final Map<String, Optional<OutputManifest>> manifestsByUri = new HashMap<>();
+    private final Map<String, Optional<OutputManifest>> manifestsByUri = new ConcurrentHashMap<>();
     private final IdentityHashMap<OutputManifest, Set<String>> pathsByManifest =
             new IdentityHashMap<>();
 
@@ -71,7 +69,7 @@ public final class CommittedOutputs {
     }
 
     /** Returns whether {@code path} is an unlisted index or checksum of a listed file. */
-    private boolean isAddedIndex(OutputManifest manifest, String path) {
+    private synchronized boolean isAddedIndex(OutputManifest manifest, String path) {
         Set<String> paths =
                 pathsByManifest.computeIfAbsent(
                         manifest,

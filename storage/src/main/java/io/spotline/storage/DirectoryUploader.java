@@ -93,9 +93,7 @@ public final class DirectoryUploader {
         for (Map.Entry<String, OutputManifest> output : manifestsByDestinationUri.entrySet()) {
             outputs.permitOutput(output.getKey(), Optional.of(output.getValue()));
         }
-        for (ObjectInfo file : files) {
-            outputs.checkWritable(mapUri(file.uri()));
-        }
+        ParallelTransfers.transferAll(files, file -> outputs.checkWritable(mapUri(file.uri())));
     }
 
     private List<DestinationClaim> acquireClaims(List<ObjectInfo> files) throws IOException {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The state directory of a local cluster: saved options, copies, locking and deletion. */
 class ClusterDirectoryIT {
@@ -184,6 +186,24 @@ class ClusterDirectoryIT {
 
         startCluster().expectExitCode(0);
         launcher.checkCommand("cluster", "down", "--delete");
+        assertThat(store).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copy, cluster", "cluster, copy"})
+    void keepsTheStoreUntilOriginalAndStartedCopyAreDeleted(String firstName, String secondName)
+            throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        startCluster("--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        copyClusterDirectory();
+        startCluster("--cluster=copy").expectExitCode(0);
+        launcher.checkCommand("cluster", "down", "--cluster=copy");
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=" + firstName);
+        assertThat(store.resolve("groups/0/descriptor")).exists();
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=" + secondName);
         assertThat(store).isEmptyDirectory();
     }
 

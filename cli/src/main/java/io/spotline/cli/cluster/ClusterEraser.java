@@ -3,14 +3,20 @@ package io.spotline.cli.cluster;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.coordinator.StoreEraser;
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.storage.LocalFiles;
+import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Deletes the objects and unpublished parts of a stopped local cluster that provably owns them. */
@@ -34,11 +40,18 @@ final class ClusterEraser {
         // A copy of the directory describes the same store and outputs as the original.
         if (!descriptor.wasWrittenIn(cluster.getDirectory())
                 && Files.exists(Path.of(descriptor.credentialsDirectory()))) {
-            return describeKeptData("this directory was a copy of another cluster's");
+            return describeKeptData("this directory was a copy or a member of another cluster");
         }
         String storeUri = resolveStoreUri();
         Optional<String> obstacle;
         try (ObjectStore store = ObjectStores.createDefault()) {
+            for (String name : readDirectoryNames(store)) {
+                Path other = Path.of(name);
+                if (LocalCluster.isClusterDirectory(other)
+                        && !Files.isSameFile(other, cluster.getDirectory())) {
+                    return describeKeptData("the cluster also exists in " + other);
+                }
+            }
             StoreEraser eraser = new StoreEraser(store, storeUri);
             if (eraser.isOwnedBy(listCoordinatorDirectories())) {
                 obstacle = findObstacle();
@@ -68,6 +81,38 @@ final class ClusterEraser {
                 ExitCode.REFUSED,
                 "the cluster is stopped but not deleted, because another may use its store %s: %s; run 'spotline cluster up' and repeat the command, or remove %s to leave the store"
                         .formatted(storeUri, obstacle.get(), cluster.getDirectory()));
+    }
+
+    /**
+     * Before a copy's first start, lists it and its original in the store, as users of its data.
+     */
+    void registerCopy() throws IOException {
+        if (descriptor.storeUri().isEmpty() || descriptor.wasWrittenIn(cluster.getDirectory())) {
+            return;
+        }
+        StoreLayout layout = new StoreLayout(resolveStoreUri());
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            if (store.findObject(layout.getDescriptorUri(0)).isPresent()) {
+                Set<String> names = new TreeSet<>(readDirectoryNames(store));
+                names.add(cluster.getDirectory().toString());
+                names.add(
+                        LocalFiles.getParent(Path.of(descriptor.credentialsDirectory()))
+                                .toString());
+                store.putBytes(
+                        layout.getDirectoryListUri(),
+                        String.join("\0", names).getBytes(StandardCharsets.UTF_8));
+            }
+        }
+    }
+
+    private List<String> readDirectoryNames(ObjectStore store) throws IOException {
+        try {
+            byte[] content =
+                    store.readBytes(new StoreLayout(resolveStoreUri()).getDirectoryListUri());
+            return List.of(new String(content, StandardCharsets.UTF_8).split("\0", -1));
+        } catch (ObjectNotFoundException _) {
+            return List.of();
+        }
     }
 
     /** Returns why another directory with the same group identity may be in use. */

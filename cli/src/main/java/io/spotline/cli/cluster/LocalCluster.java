@@ -113,6 +113,9 @@ public final class LocalCluster implements AutoCloseable {
             }
             stoppedCluster.stopProcesses();
             previous = stoppedCluster.descriptor;
+            if (config.remoteGroup == null) {
+                new ClusterEraser(stoppedCluster, previous).registerCopy();
+            }
         }
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         LocalCluster cluster = createCluster(directory.toRealPath(), config, previous, null);

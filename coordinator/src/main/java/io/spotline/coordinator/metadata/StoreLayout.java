@@ -13,7 +13,7 @@ public record StoreLayout(String storeUri) {
     private static final Pattern OWN_PATH =
             Pattern.compile(
                     "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
-                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|probe|c\\d)?");
+                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|probe|directories|c\\d)?");
 
     /**
      * Returns whether a cluster gives an object, or a directory with its final slash, this name.
@@ -42,6 +42,11 @@ public record StoreLayout(String storeUri) {
     /** Returns the object on which coordinators test conditional writes. */
     public String getProbeUri() {
         return getGroupObjectUri(0, "probe");
+    }
+
+    /** Returns the object that lists the copies of a local cluster's directory. */
+    public String getDirectoryListUri() {
+        return getGroupObjectUri(0, "directories");
     }
 
     public String getJarsUri() {
