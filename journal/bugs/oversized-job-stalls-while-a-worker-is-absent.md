@@ -9,4 +9,6 @@ Found by the maintainers, as a cost of the [rule for failing a job](revocations-
   Unfinished tasks count with half of the mean result, and only once the measured bytes fill half of the registered disks. An excess fails the job after 8 minutes of full disks.
 - **Cost:** the estimate can fail a job that would fit, if its disks are full and its remaining tasks write under half of the mean. A job that is too large only together
   with its other stages, or whose stage has no result, still stalls while a worker is absent.
-- **Test:** `FailureRuleTest.failsDespiteAbsentWorkersOnlyIfTheirDisksWouldNotSuffice`.
+- **Two bugs of that fix,** found by an independent tester (a model) of faults, failed valid jobs: a self-join's input counted twice, and a new leader did not know a lost worker's large disk.
+  Each input now counts once, and the largest disk budget is replicated.
+- **Tests** in `FailureRuleTest`: `failsDespiteAbsentWorkersOnlyIfTheirDisksWouldNotSuffice`, `countsTheInputOfASelfJoinOnce`, `remembersTheDiskOfALostLargeWorkerUnderANewLeader`.

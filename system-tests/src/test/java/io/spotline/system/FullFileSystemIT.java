@@ -19,6 +19,19 @@ class FullFileSystemIT extends WorkerFaultFixture {
     private static final int FILE_SYSTEM_BYTES = 64 << 20;
     private static final int FREE_BYTES = 1 << 20;
 
+    /** The file system starts with the directory of a dead worker. */
+    private static final String MOUNT_SCRIPT =
+            """
+            set -e
+            mount -t tmpfs -o size=%d none "$0"
+            abandoned_directory="$0/spotline-worker-0000000000000001"
+            mkdir "$abandoned_directory"
+            touch "$abandoned_directory/worker.lock"
+            head -c 32M /dev/zero >"$abandoned_directory/partition"
+            exec "$@"
+            """
+                    .formatted(FILE_SYSTEM_BYTES);
+
     private Path disk;
 
     @BeforeEach
@@ -26,14 +39,7 @@ class FullFileSystemIT extends WorkerFaultFixture {
         disk = Files.createDirectory(directory.resolve(EXTRA_WORKER));
         List<String> command =
                 new ArrayList<>(
-                        List.of(
-                                "unshare",
-                                "-Urm",
-                                "sh",
-                                "-c",
-                                "mount -t tmpfs -o size=%d none \"$0\" && exec \"$@\""
-                                        .formatted(FILE_SYSTEM_BYTES),
-                                disk.toString()));
+                        List.of("unshare", "-Urm", "sh", "-c", MOUNT_SCRIPT, disk.toString()));
         assumeTrue(new ProcessBuilder(command).start().waitFor() == 0, "needs user namespaces");
         startClusterWithOneWorker();
         cluster.revokeWorkers();
@@ -89,6 +95,11 @@ class FullFileSystemIT extends WorkerFaultFixture {
         awaitStall(jobId);
         Files.delete(filler);
         awaitNumbers(jobId, 1);
+    }
+
+    @Test
+    void countsTheFilesOfADeadWorkerAsFreeSpace() throws Exception {
+        awaitNumbers(submitCommand("head -c 40M /dev/zero >scratch && sleep 1 && cat"), 1);
     }
 
     @Test

@@ -136,6 +136,7 @@ public final class ClusterScheduler implements Scheduler {
             reconciler.startTakeover();
             components.ledger.startLog();
             components.expectedWorkers.inheritFleet(recordedFleet);
+            components.fleet.recordDiskBudget(recordedFleet.getMaxDiskBudgetBytes());
             long nowMicros = outbox.getNowMicros();
             schedulerId = nowMicros * 31 + config.leaderEpoch();
             components.estimator.resumeObservation(nowMicros);
@@ -535,8 +536,12 @@ public final class ClusterScheduler implements Scheduler {
             proposeAccounting();
         }
         components.expectedWorkers.removeExpiredLosses(jobsById.values());
+        if (jobsById.isEmpty() && components.expectedWorkers.getUnreplacedWorkerIds().isEmpty()) {
+            components.fleet.forgetFormerDiskBudgets();
+        }
         FleetChanged.Builder record =
                 FleetChanged.newBuilder()
+                        .setMaxDiskBudgetBytes(components.fleet.getMaxDiskBudgetBytes())
                         .addAllUnreplacedWorkerIds(
                                 components.expectedWorkers.getUnreplacedWorkerIds());
         components

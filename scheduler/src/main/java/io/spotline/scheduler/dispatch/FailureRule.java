@@ -154,9 +154,7 @@ public final class FailureRule {
                         .mapToDouble(worker -> (double) worker.diskBudgetBytes)
                         .sum();
         double measuredBytes =
-                stage.inputEdges.estimateNarrowBytes()
-                        + stage.inputEdges.estimateShuffleBytes()
-                        + stage.results.storedBytes;
+                stage.inputEdges.estimateDistinctInputBytes() + stage.results.storedBytes;
         double extrapolatedBytes = stage.results.estimateStoredBytes() - stage.results.storedBytes;
         // One small disk can be full long before the results are representative.
         return !stage.isCompleted()

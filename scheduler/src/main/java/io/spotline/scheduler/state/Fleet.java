@@ -54,7 +54,7 @@ public final class Fleet {
         WorkerState worker = new WorkerState(registration, registrationCount++, nowMicros);
         workersById.put(worker.id, worker);
         knownCapacities.add(worker.capacity);
-        maxDiskBudgetBytes = Math.max(maxDiskBudgetBytes, worker.diskBudgetBytes);
+        recordDiskBudget(worker.diskBudgetBytes);
         slotCount += worker.slotCount;
         return worker;
     }
@@ -233,5 +233,14 @@ public final class Fleet {
         } else {
             workersByLoad.remove(worker);
         }
+    }
+
+    public void recordDiskBudget(long budgetBytes) {
+        maxDiskBudgetBytes = Math.max(maxDiskBudgetBytes, budgetBytes);
+    }
+
+    public void forgetFormerDiskBudgets() {
+        maxDiskBudgetBytes = 0;
+        getWorkers().forEach(worker -> recordDiskBudget(worker.diskBudgetBytes));
     }
 }

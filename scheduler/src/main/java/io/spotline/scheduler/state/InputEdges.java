@@ -10,6 +10,7 @@ import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The input {@link Edge}s of one stage: what each task reads, demands and waits for. */
@@ -131,6 +132,17 @@ public final class InputEdges {
             byteCount += edge.isShuffle() ? (double) edge.producer.results.storedBytes : 0;
         }
         return byteCount;
+    }
+
+    /**
+     * Returns the stored bytes of the stages behind narrow and shuffle edges, each counted once.
+     */
+    public double estimateDistinctInputBytes() {
+        return Stream.concat(narrowEdges.stream(), wideEdges.stream().filter(Edge::isShuffle))
+                .map(edge -> edge.producer)
+                .distinct()
+                .mapToDouble(producer -> producer.results.estimateStoredBytes())
+                .sum();
     }
 
     boolean hasSideInput() {

@@ -310,4 +310,34 @@ class FailureRuleTest {
 
         assertStalled("the object store is unreachable from the workers");
     }
+
+    private void assertStallsAfterResults(int resultCount) {
+        cluster.partitionBytes = BUDGET_BYTES / 4;
+        for (int count = 0; count < resultCount; count++) {
+            cluster.finishTask(1);
+        }
+        cluster.failEveryLease(createDiskFailure(cluster.partitionBytes), 1000);
+        assertStalled("diskBudgetBytes");
+    }
+
+    @Test
+    void remembersTheDiskOfALostLargeWorkerUnderANewLeader() {
+        addWorker(999, 100 * BUDGET_BYTES);
+        startJob(1, 40);
+        cluster.removeWorker(999);
+        cluster.replaceLeader();
+        addWorker(1, BUDGET_BYTES);
+
+        assertStallsAfterResults(4);
+    }
+
+    @Test
+    void countsTheInputOfASelfJoinOnce() {
+        cluster.graphEditor =
+                graph -> graph.getStagesBuilder(1).addInputs(graph.getStages(1).getInputs(0));
+        startJob(4, 10);
+        cluster.removeWorker(4);
+
+        assertStallsAfterResults(10);
+    }
 }

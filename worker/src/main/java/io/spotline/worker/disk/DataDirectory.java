@@ -71,10 +71,12 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Returns the disk budget for {@code configuredBytes}, where 0 selects the default. With a
-     * budget above the free space, nothing would be evicted before the file system is full.
+     * Deletes dead workers' files, and returns the disk budget for {@code configuredBytes}, where 0
+     * selects the default. With a budget above the free space, nothing would be evicted before the
+     * file system is full.
      */
     public long computeBudgetBytes(long configuredBytes) throws IOException {
+        deleteAbandonedDirectories();
         long usableBytes = Files.getFileStore(root).getUsableSpace();
         if (configuredBytes == 0) {
             return (long) (DEFAULT_BUDGET_SHARE * usableBytes);
