@@ -271,7 +271,17 @@ class ExactRecordsTest {
     @Test
     void keepsOrderOfHeaderLines() throws Exception {
         String header = "@RG\tID:1\n" + CONTIG;
-        assertThat(readGzip(writeBam(header + READ))).contains(header);
+        String bam = writeBam(header + READ).toString();
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.read(bam, new BamFormat())
+                                        .toFile("a")
+                                        .write(
+                                                new BamOutput(
+                                                        SamHeader.loadHeader(
+                                                                pipeline, bam, new BamFormat()))));
+        assertThat(readGzip(output.resolve("a/a.bam"))).contains(header);
     }
 
     @Test

@@ -82,10 +82,16 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
                                                         Long.toString(
                                                                 header.references()
                                                                         .getLength(name))));
+        boolean keepsOrder = !linesByContig.isEmpty() && !file.usesLegacyRules();
+        List<SamHeaderLine> leadingLines =
+                lines.stream().takeWhile(line -> keepsOrder && !line.hasType("SQ")).toList();
         return Stream.of(
                         lines.stream().filter(line -> line.hasType("HD")),
+                        leadingLines.stream().filter(line -> !line.hasType("HD")),
                         contigLines,
-                        lines.stream().filter(line -> !line.hasType("HD") && !line.hasType("SQ")))
+                        lines.stream()
+                                .skip(leadingLines.size())
+                                .filter(line -> !line.hasType("HD") && !line.hasType("SQ")))
                 .flatMap(group -> group)
                 .map(SamHeaderLine::text)
                 .toList();
