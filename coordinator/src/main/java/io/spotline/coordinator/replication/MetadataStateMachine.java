@@ -8,6 +8,7 @@ import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateImage;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -83,8 +84,14 @@ final class MetadataStateMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
+    /** Ratis calls this before it replaces the snapshot directory with a received one. */
     @Override
     public void pause() {
+        try {
+            SnapshotReloads.awaitPendingReload(getServer().join().getDivision(getGroupId()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }
