@@ -6,5 +6,5 @@ Found by an independent tester (a model) of recovery, with one checkpoint object
 - **Fix:** the error is logged and becomes the stall reason. If the worker can read the job's jar from the store at that time, the object is unreadable.
   After 30 s of that it is rebuilt like a corrupt one. A mere count of failures would discard checkpoints during an outage, or for one broken worker.
 - **Cost:** two more requests per failed restore.
-- **Tests:** `StallReportTest.reportsFailingRestoresAndKeepsTheCheckpoint`, `StallReportTest.rebuildsThePartitionOfAnUnreadableObject`,
+- **Tests:** `RestoreFailureTest.reportsFailingRestoresAndKeepsTheCheckpoint`, `RestoreFailureTest.rebuildsThePartitionOfAnUnreadableObject`,
   `TransferTest.reportsAnObjectAsUnreadableOnlyWhileTheStoreDeliversOthers`.

@@ -108,6 +108,20 @@ class TransferTest extends TestCluster {
     }
 
     @Test
+    void reportsThatARestoreExceedsTheDiskBudget() throws Exception {
+        long objectId = uploadPartition().getTransferId();
+        Node smallTarget = startNode(config -> config.setDiskBudgetBytes(1000));
+
+        TransferFinished result =
+                runTransfer(
+                        smallTarget,
+                        createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
+
+        assertThat(result.getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
+        assertThat(result.getExceedsDiskBudget()).isTrue();
+    }
+
+    @Test
     void restoresUploadedPartitionForReaders() throws Exception {
         TransferFinished upload = uploadPartition();
         assertThat(upload.getPartition().getObjectId()).isEqualTo(upload.getTransferId());

@@ -56,6 +56,10 @@ public final class DiskArbiter {
         for (JobRun job : jobs) {
             if (job.awaitedJob != null && !jobs.contains(job.awaitedJob)) {
                 job.awaitedJob = null;
+            } else if (job.awaitedJob != null) {
+                // Transfers that were in flight at the suspension can end after it.
+                job.setFullDiskTime(Long.MAX_VALUE);
+                evictStages(job.stages);
             }
         }
         List<JobRun> blockedJobs =

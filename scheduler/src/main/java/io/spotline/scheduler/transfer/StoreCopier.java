@@ -11,6 +11,7 @@ import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.WorkerState;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -148,6 +149,7 @@ public final class StoreCopier {
                 fleet.getWorkersByLoad().stream()
                         .filter(worker -> canTransfer(worker) && fleet.mayUseStore(worker))
                         .toList();
+        List<Partition> suspendedFiles = new ArrayList<>();
         while (!lostFiles.isEmpty()
                 && !workers.isEmpty()
                 && transfersById.size() < MAX_TRANSFER_COUNT) {
@@ -155,13 +157,16 @@ public final class StoreCopier {
             if (!isInUse(file) || file.isAvailable() || transferringFiles.contains(file)) {
                 continue;
             }
-            if (file.hasStoreCopy()) {
+            if (file.stage.job.awaitedJob != null) {
+                suspendedFiles.add(file);
+            } else if (file.hasStoreCopy()) {
                 restoreCursor = (restoreCursor + 1) % workers.size();
                 startTransfer(TransferKind.TRANSFER_KIND_RESTORE, file, workers.get(restoreCursor));
             } else {
                 lineage.markChanged(file.task.partition);
             }
         }
+        lostFiles.addAll(suspendedFiles);
     }
 
     private void startTransfer(TransferKind kind, Partition file, WorkerState worker) {

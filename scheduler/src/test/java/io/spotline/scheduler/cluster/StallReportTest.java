@@ -6,13 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.FailureKind;
-import io.spotline.protocol.message.ObjectFault;
-import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
-import io.spotline.protocol.message.Transfer;
-import io.spotline.protocol.message.TransferFinished;
-import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
@@ -35,83 +30,6 @@ class StallReportTest {
 
     private void assertRunning() {
         assertThat(cluster.createReport().getState()).isEqualTo(JobStates.RUNNING);
-    }
-
-    private void finishTransfers(long workerId, TransferFinished.Builder result) {
-        List<Transfer> transfers = List.copyOf(cluster.transfersByWorkerId.get(workerId));
-        cluster.transfersByWorkerId.get(workerId).clear();
-        for (Transfer transfer : transfers) {
-            result.setTransferId(transfer.getTransferId())
-                    .setKind(transfer.getKind())
-                    .setPartition(
-                            PartitionInfo.newBuilder()
-                                    .setKey(transfer.getKey())
-                                    .setDigest(transfer.getDigest()));
-            cluster.reportEvent(workerId, WorkerEvent.newBuilder().setTransferFinished(result));
-        }
-    }
-
-    private void replaceWorkerOfSavedStage() {
-        cluster.addWorker(1, 1);
-        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.CHECKPOINT_ALL);
-        cluster.finishStagesBefore(1);
-        advanceSeconds(1);
-        finishTransfers(1, TransferFinished.newBuilder());
-        cluster.removeWorker(1);
-        cluster.addWorker(2, 1);
-    }
-
-    private void failRestores(ObjectFault fault, int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            finishTransfers(
-                    2,
-                    TransferFinished.newBuilder()
-                            .setOutcome(TransferOutcome.TRANSFER_OUTCOME_FAILED)
-                            .setErrorMessage("cause of the failure")
-                            .setObjectFault(fault));
-            advanceSeconds(1);
-        }
-    }
-
-    @Test
-    void reportsFailingRestoresAndKeepsTheCheckpoint() {
-        replaceWorkerOfSavedStage();
-        failRestores(ObjectFault.OBJECT_FAULT_NONE, 600);
-
-        assertStalled("cause of the failure");
-        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
-    }
-
-    @Test
-    void rebuildsThePartitionOfAnUnreadableObject() {
-        replaceWorkerOfSavedStage();
-        failRestores(ObjectFault.OBJECT_FAULT_REFUSED, 60);
-
-        assertThat(cluster.leases).anyMatch(lease -> lease.getStageIndex() == 0);
-    }
-
-    @Test
-    void rebuildsOnlyAfterPersistentInternalErrors() {
-        replaceWorkerOfSavedStage();
-
-        failRestores(ObjectFault.OBJECT_FAULT_INTERNAL_ERROR, 590);
-        assertStalled("cause of the failure");
-        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
-
-        failRestores(ObjectFault.OBJECT_FAULT_INTERNAL_ERROR, 90);
-        assertThat(cluster.leases).anyMatch(lease -> lease.getStageIndex() == 0);
-    }
-
-    @Test
-    void keepsTheCheckpointIfAnOutageSeparatesTwoRefusals() {
-        replaceWorkerOfSavedStage();
-
-        for (int roundIndex = 0; roundIndex < 5; roundIndex++) {
-            failRestores(ObjectFault.OBJECT_FAULT_REFUSED, 25);
-            failRestores(ObjectFault.OBJECT_FAULT_NONE, 90);
-        }
-
-        assertThat(cluster.leases).noneMatch(lease -> lease.getStageIndex() == 0);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.DiskBudgetException;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.StoredPartition;
@@ -48,6 +49,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     private final Cancellation cancellation = new Cancellation();
     private boolean isFinished;
     private volatile String errorMessage = "";
+    private volatile boolean exceedsDiskBudget;
     private volatile ObjectFault objectFault = ObjectFault.OBJECT_FAULT_NONE;
 
     /** {@code newFile} is a verified download that is not yet in the inventory. */
@@ -104,6 +106,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
     public void abortWriting(TaskFailedException cause) {
         LOG.info("{} of partition {} is aborted: {}", transfer.getKind(), id, cause.getMessage());
         errorMessage = String.valueOf(cause.getMessage());
+        exceedsDiskBudget = cause.getCause() instanceof DiskBudgetException;
         cancelTransfer();
     }
 
@@ -302,6 +305,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
                                                 .setOutcome(result.outcome())
                                                 .setErrorMessage(errorMessage)
                                                 .setObjectFault(objectFault)
+                                                .setExceedsDiskBudget(exceedsDiskBudget)
                                                 .setPartition(result.info())));
     }
 
@@ -320,6 +324,7 @@ final class PartitionTransfer implements DiskMonitor.FileWriter {
         } catch (IOException e) {
             LOG.info("{} of partition {} failed: {}", transfer.getKind(), id, e.getMessage());
             errorMessage = String.valueOf(e.getMessage());
+            exceedsDiskBudget = e instanceof DiskBudgetException;
         }
         return partitions.findPartition(id, transfer.getDigest()) != null;
     }
