@@ -13,7 +13,11 @@ Found by independent testers (models) of reports and of the request history, and
 | A worker's results were omitted if two leaders and then the worker died (checker seed 34). | A leader replicated nothing while it awaited workers. | After registrations it repeats the last accounting record, with a provisional compute time. | `countsAResultThatOnlyAShortLivedLeaderHasSeen` |
 | A worker that died with the leader lost replicated time too: 40 s instead of 50 s. Found by a developer (a model), by reading; one real run did not show it. | The new leader took the larger of the replicated time and the workers' time, so the survivors' later work replaced the lost worker's. | A registration lists when its latest attempts held their slots. The leader adds the time after the record, if a worker stays absent. | `keepsTheTimeOfAWorkerThatDiesWithTheLeader` |
 | The wall time fell by 1.2 s under one leader (checker seed 15116, after the fix of the wall time above). | An unlogged end had removed the accounting record, which left the leader's clock less 2 s. | The end's own wall time counts. | `StoreOutageTest.keepsWallTimeWhileTheEndIsUnlogged` |
+| Results counted twice if one leader lost their worker and the next adopted it: 112 s instead of 81 s. Found by an independent tester (a model) of faults. | The first leader wrote off its attempts, and the next its results. The registration took back only the attempts. | A worker that has missed a takeover takes back both. | `countsResultsOnceIfTheNextLeaderAdoptsALostWorker` |
 | A final report could have lower times than an earlier reply. Found by reading. | An accounting record could be committed between the report's creation and its commit. | The state machine gives the end the later times. | `MetadataStateTest.keepsTimesOfAnAccountingThatOvertakesTheEnd` |
+
+**Open: an attempt that ends while its worker is cut off counts until the worker timeout** (`countsNoIdleTimeBeforeTheLossOfASilentWorker`). This fits the remaining error of the handover above: 96 s
+instead of 85 s on four slots. Taking back the whole write-off would omit results that another attempt has replaced; the registration would have to identify those.
 
 **Open: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`). The leader had not heard of their start, so it cannot tell them
 from leases that never ran. A wait for the worker timeout would cover only short partitions, and delay each failure and cancellation. It was not tried.

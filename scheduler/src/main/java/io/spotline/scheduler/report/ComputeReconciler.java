@@ -31,6 +31,8 @@ public final class ComputeReconciler {
     private final Map<JobRun, Double> sharedSecondsByJob = new LinkedHashMap<>();
     private boolean hasUnproposedRegistration;
     private long nextProposalMicros;
+    private long takeoverStartMicros;
+    private long takeoverEndMicros = Long.MAX_VALUE;
 
     public ComputeReconciler(Map<Long, JobRun> jobsById, TimeLedger ledger, Outbox outbox) {
         this.jobsById = jobsById;
@@ -67,6 +69,7 @@ public final class ComputeReconciler {
                     job, new InheritedCompute(job, record, outbox.getNowMicros()));
         }
         accountingByJob.clear();
+        takeoverStartMicros = outbox.getNowMicros();
     }
 
     /** Replicates what the workers have shown so far, because the takeover may never finish. */
@@ -89,6 +92,7 @@ public final class ComputeReconciler {
                                 hasAbsentWorkers ? compute.sumProvisionalSeconds(nowMicros) : 0,
                                 nowMicros));
         inheritedComputeByJob.clear();
+        takeoverEndMicros = nowMicros;
     }
 
     /** Runs {@code adoption}, which takes over the files and attempts in {@code registration}. */
@@ -124,7 +128,14 @@ public final class ComputeReconciler {
                     acceptedSecondsByJob.put(job, Math.max(0, seconds - rejectedSeconds));
                     long micros =
                             job.writeOffs.takeMicros(
-                                    worker.id, Math.max(0, (long) (1e6 * seconds)));
+                                    worker.id,
+                                    Math.max(0, (long) (1e6 * seconds)),
+                                    loss.getLossMicros() <= takeoverEndMicros);
+                    InheritedCompute compute = inheritedComputeByJob.get(job);
+                    if (compute != null && loss.getLossMicros() <= takeoverStartMicros) {
+                        compute.claimSeconds(
+                                seconds - micros / 1e6, registration, outbox.getNowMicros());
+                    }
                     job.addRecomputedMicros(-micros);
                     ledger.retractDiscardedMicros(job, micros);
                 });

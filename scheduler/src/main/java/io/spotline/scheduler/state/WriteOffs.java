@@ -23,15 +23,22 @@ public final class WriteOffs {
         }
     }
 
-    /** Returns how much of the {@code adoptedMicros} of a returning worker had been written off. */
-    public long takeMicros(long workerId, long adoptedMicros) {
-        Long ownMicros = microsByWorkerId.remove(workerId);
-        if (ownMicros != null) {
-            return Math.min(ownMicros, adoptedMicros);
+    /**
+     * Returns how much of the {@code adoptedMicros} of a returning worker had been written off: its
+     * attempts at its loss and, if it {@code hasMissedTakeover}, its results by the new leader.
+     */
+    public long takeMicros(long workerId, long adoptedMicros, boolean hasMissedTakeover) {
+        Long writtenOffMicros = microsByWorkerId.remove(workerId);
+        long ownMicros = writtenOffMicros == null ? 0 : Math.min(writtenOffMicros, adoptedMicros);
+        if (!hasMissedTakeover) {
+            return ownMicros;
         }
-        long micros = Math.min(microsByWorkerId.getOrDefault(UNKNOWN_WORKER_ID, 0L), adoptedMicros);
+        long micros =
+                Math.min(
+                        microsByWorkerId.getOrDefault(UNKNOWN_WORKER_ID, 0L),
+                        adoptedMicros - ownMicros);
         microsByWorkerId.computeIfPresent(UNKNOWN_WORKER_ID, (_, total) -> total - micros);
-        return micros;
+        return ownMicros + micros;
     }
 
     public Map<Long, Long> getMicrosByWorkerId() {

@@ -66,6 +66,16 @@ class ComputeAccountingTest {
     }
 
     @Test
+    @ExpectedToFail("A returning worker takes back at most the time that the leader adopts.")
+    void countsNoIdleTimeBeforeTheLossOfASilentWorker() {
+        cluster.removeWorker(1);
+
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(17)));
+
+        assertThat(cluster.createReport().getRecomputedSeconds()).isLessThan(0.1);
+    }
+
+    @Test
     void countsAnAttemptOnceIfItsWorkerMissesTheGracePeriod() {
         cluster.replaceLeader();
         cluster.advanceTime(5 * SECOND_MICROS);
@@ -185,6 +195,36 @@ class ComputeAccountingTest {
         cluster.removeWorker(2);
 
         assertTimes(50, 20);
+    }
+
+    /** The first leader loses worker 1 with a result of 20 s and an attempt of 5 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsResultsOnceIfTheNextLeaderAdoptsALostWorker(boolean awaitsOtherWorker) {
+        cluster = new ScriptedCluster();
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        ScriptedCluster.Lease firstLease = cluster.leases.removeFirst();
+        task = firstLease.task();
+        cluster.startTask(firstLease);
+        cluster.advanceTime(20 * SECOND_MICROS);
+        PartitionInfo.Builder partition = createResult(20);
+        WorkerEvent.Builder result = WorkerEvent.newBuilder();
+        result.getTaskSucceededBuilder().setAttemptId(task.getAttemptId()).setPartition(partition);
+        cluster.reportEvent(1, result);
+        task = findTask(1);
+        cluster.startTask(cluster.leases.getFirst());
+        cluster.advanceTime(5 * SECOND_MICROS);
+        cluster.removeWorker(1);
+        if (awaitsOtherWorker) {
+            cluster.addWorker(2, 1);
+        }
+
+        cluster.replaceLeader();
+        cluster.registerWorker(describeRunningTask(5).addPartitions(partition));
+        cluster.removeWorker(2);
+
+        assertTimes(25, 0);
     }
 
     @Test
