@@ -3,8 +3,10 @@
 | Found by | Symptom | Cause | Fix | Test in `FullFileSystemIT` |
 | --- | --- | --- | --- | --- |
 | The maintainers | With a `--disk-budget` above the free space, a task that fits on no disk was retried without end. | The budget was never reached, so nothing was evicted and no failure counted. | The budget is at most 95% of the free space at the start. | `failsJobWhoseTaskExceedsTheEmptyFileSystem` |
-| An independent tester (a model) of the core | `sort -T .` on three file systems that another program had filled failed its job in 3 s. | Every nonzero status was the task's fault. | "No space left on device" is the worker's fault while the file system has less room than the rest of the budget. | `stallsWhileACommandLacksSpaceWithinTheBudget`, with the control `failsJobWhoseCommandWritesToAnotherFullDevice` |
+| An independent tester (a model) of the core | `sort -T .` on three file systems that another program had filled failed its job in 3 s. | Every nonzero status was the task's fault. | "No space left on device" is the worker's fault while the file system has less room than half of the unused budget. | `stallsWhileACommandLacksSpaceWithinTheBudget`, with the control `failsJobWhoseCommandWritesToAnotherFullDevice` |
 | An independent tester (a model) of faults | After the first fix, a worker that restarted on its disk had half of its budget, and a valid job failed. The default budget had always shrunk in this way. | The dead worker's files were deleted after the measurement. | They are deleted before it. | `countsTheFilesOfADeadWorkerAsFreeSpace` |
+| The same tester | After the second fix, a command that fits on no disk was retried without end. | Any shortfall of the budget excused its error. | Only a shortfall of over half does. | `failsOversizedCommandWhileMostOfTheBudgetIsFree` |
 
 **Decision:** space that another program takes from a running worker is no evidence against a job. The job stalls with the error, without a timeout, and continues when the space returns.
+A worker cannot know how much a failed command needed. So one that needs most of the budget can fail from a smaller shortfall, as in 0.3.0, and an oversized one stalls during a larger one.
 A command that hides or translates the error's text still counts as failing.

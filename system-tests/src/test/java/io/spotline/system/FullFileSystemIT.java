@@ -103,6 +103,16 @@ class FullFileSystemIT extends WorkerFaultFixture {
     }
 
     @Test
+    void failsOversizedCommandWhileMostOfTheBudgetIsFree() throws Exception {
+        Files.write(fillFileSystem(), new byte[FILE_SYSTEM_BYTES / 4]);
+
+        String jobId = submitCommand("fallocate -l 200M scratch");
+
+        assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                .contains("No space left on device");
+    }
+
+    @Test
     void failsJobWhoseCommandWritesToAnotherFullDevice() throws Exception {
         String jobId = submitCommand("cat >/dev/full");
 
