@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Finds the parts of a commit that must be written again, by reading every file. A reused part is
@@ -58,34 +60,41 @@ public final class PartVerifier {
                 parts.add(part);
             }
         }
-        Set<PartId> intactParts = ConcurrentHashMap.newKeySet();
-        ParallelTransfers.transferAll(
+        Set<PartId> damagedParts = ConcurrentHashMap.newKeySet();
+        Queue<Map.Entry<PartId, Entry>> listedFiles = new ConcurrentLinkedQueue<>();
+        verifyFiles(
                 List.copyOf(entriesByPart.entrySet()),
+                damagedParts,
                 part -> {
-                    if (isPartIntact(part.getKey(), part.getValue())) {
-                        intactParts.add(part.getKey());
+                    if (FileLists.isFileList(part.getValue()) && part.getValue().length() > 0) {
+                        FileLists.readList(store, part.getValue(), attemptsUri)
+                                .forEach(file -> listedFiles.add(Map.entry(part.getKey(), file)));
                     }
                 });
-        parts.removeIf(intactParts::contains);
+        verifyFiles(List.copyOf(listedFiles), damagedParts, _ -> {});
+        parts.retainAll(damagedParts);
         return parts;
     }
 
-    private boolean isPartIntact(PartId part, Entry entry) throws IOException {
-        try {
-            if (!isFileIntact(part, entry)) {
-                return false;
-            }
-            if (FileLists.isFileList(entry) && entry.length() > 0) {
-                for (Entry file : FileLists.readList(store, entry, attemptsUri)) {
-                    if (!isFileIntact(part, file)) {
-                        return false;
+    /** Adds the part of each absent or damaged one of {@code files} to {@code damagedParts}. */
+    private void verifyFiles(
+            List<Map.Entry<PartId, Entry>> files,
+            Set<PartId> damagedParts,
+            ParallelTransfers.Transfer<Map.Entry<PartId, Entry>> intactFileHandler)
+            throws IOException {
+        ParallelTransfers.transferAll(
+                files,
+                file -> {
+                    try {
+                        if (isFileIntact(file.getKey(), file.getValue())) {
+                            intactFileHandler.transferItem(file);
+                        } else {
+                            damagedParts.add(file.getKey());
+                        }
+                    } catch (ObjectNotFoundException | ObjectChangedException _) {
+                        damagedParts.add(file.getKey());
                     }
-                }
-            }
-            return true;
-        } catch (ObjectNotFoundException | ObjectChangedException _) {
-            return false;
-        }
+                });
     }
 
     private boolean isFileIntact(PartId part, Entry file) throws IOException {
