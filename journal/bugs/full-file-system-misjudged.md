@@ -10,3 +10,6 @@
 **Decision:** space that another program takes from a running worker is no evidence against a job. The job stalls with the error, without a timeout, and continues when the space returns.
 A worker cannot know how much a failed command needed. So one that needs most of the budget can fail from a smaller shortfall, as in 0.3.0, and an oversized one stalls during a larger one.
 A command that hides or translates the error's text still counts as failing.
+
+**Open:** a command that really fills the file system before the budget is reached, such as `dd`, is still retried without end. The copier of its stderr then gets ENOSPC too,
+which `TaskFailures.isExternal` excuses whatever the shortfall is.
