@@ -20,23 +20,26 @@ print_redaction_script() {
 
 # Copies stdin to stdout through the sed script $1, in a detached process that ends with its input.
 # The script is no argument of any process. If sed fails, as on a full disk, the rest of the current
-# line is dropped and another sed continues.
+# line is dropped and another sed continues. CR becomes LF, because sed buffers a whole line.
 start_filter() {
   trap '' HUP INT QUIT TERM
   # shellcheck disable=SC2016
   SPOTLINE_SED_SCRIPT=$1 LC_ALL=C exec setsid --fork bash -c '
-    until stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do read -r || break; done'
+    until stdbuf -o0 tr "\r" "\n" | stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do read -r || break; done'
 }
 
 # Redirects this shell's stdout and stderr through filters, and makes its exit wait for them.
 # The filters hold a lock of the file $1 while they run.
 redact_output() {
   local sed_script lock_descriptor
+  # A filter's own input would otherwise take a closed descriptor, and never end.
+  [[ -e /proc/$$/fd/1 ]] || exec >/dev/null
+  [[ -e /proc/$$/fd/2 ]] || exec 2>/dev/null
   sed_script=$(print_redaction_script)
   [[ -n $sed_script ]] || return 0
   command -v stdbuf >/dev/null || fail "stdbuf is not on PATH; install coreutils"
   filter_lock_file=$1
-  exec {lock_descriptor}>"$filter_lock_file"
+  exec {lock_descriptor}>>"$filter_lock_file"
   flock "$lock_descriptor"
   exec > >(start_filter "$sed_script")
   exec 2> >(start_filter "$sed_script" >&2)
