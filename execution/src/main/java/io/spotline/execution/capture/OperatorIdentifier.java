@@ -13,6 +13,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
@@ -56,14 +57,16 @@ public final class OperatorIdentifier {
     public OperatorIdentity identifyOperator(OperatorFunctions operator) {
         Closure closure = new Closure(Scope.TASK, operator, _ -> true);
         boolean comparesReferences =
-                closure.methods.stream()
-                        .anyMatch(
-                                method ->
-                                        comparisonsByMethod.computeIfAbsent(
-                                                method,
-                                                _ ->
-                                                        ReferenceComparisons.comparesReferences(
-                                                                classes, method)));
+                closure.types.contains(IdentityHashMap.class)
+                        || closure.methods.stream()
+                                .anyMatch(
+                                        method ->
+                                                comparisonsByMethod.computeIfAbsent(
+                                                        method,
+                                                        _ ->
+                                                                ReferenceComparisons
+                                                                        .comparesReferences(
+                                                                                classes, method)));
         long jarDigest = 0;
         boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {

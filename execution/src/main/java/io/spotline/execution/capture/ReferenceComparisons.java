@@ -6,17 +6,22 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds code that can tell a value from its decoded copy by comparing references. */
 final class ReferenceComparisons {
@@ -38,9 +43,11 @@ final class ReferenceComparisons {
             Opcode opcode = ((Instruction) instructions.get(index)).opcode();
             if ((opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE)
                     && !isFastPathOfEquals(method, instructions.subList(index - 2, index))) {
-                List<ClassDesc> types = listResultTypes(instructions.get(index - 1), elements);
-                if (types.isEmpty()
-                        || !types.stream().allMatch(type -> hasCanonicalInstances(classes, type))) {
+                if (Stream.of(index - 1, findLeftOperand(instructions, index))
+                        .noneMatch(
+                                operandIndex ->
+                                        hasCanonicalInstances(
+                                                classes, findResultType(elements, operandIndex)))) {
                     return true;
                 }
             }
@@ -58,26 +65,71 @@ final class ReferenceComparisons {
     }
 
     /**
-     * Returns the static type of what {@code instruction} pushes; a slot can have several, or none
-     * without debug information.
+     * Returns the index of the instruction that pushes it; that of the right operand if it is
+     * unknown.
      */
-    private static List<ClassDesc> listResultTypes(
-            CodeElement instruction, List<CodeElement> elements) {
-        return switch (instruction) {
-            case FieldInstruction field -> List.of(field.typeSymbol());
-            case InvokeInstruction call -> List.of(call.typeSymbol().returnType());
-            case TypeCheckInstruction cast -> List.of(cast.type().asSymbol());
-            case ConstantInstruction constant when constant.constantValue() instanceof ClassDesc ->
-                    List.of(CD_Class);
-            case LoadInstruction load ->
-                    elements.stream()
-                            .filter(LocalVariable.class::isInstance)
-                            .map(LocalVariable.class::cast)
-                            .filter(variable -> variable.slot() == load.slot())
-                            .map(LocalVariable::typeSymbol)
-                            .toList();
-            default -> List.of(CD_Object);
-        };
+    private static int findLeftOperand(List<CodeElement> instructions, int comparisonIndex) {
+        int valueCount = 0;
+        for (int index = comparisonIndex - 1; index > 0; index--) {
+            switch (instructions.get(index)) {
+                case LoadInstruction _, ConstantInstruction _ -> valueCount++;
+                case FieldInstruction field when field.opcode() == Opcode.GETSTATIC -> valueCount++;
+                case FieldInstruction field when field.opcode() == Opcode.GETFIELD -> {}
+                case TypeCheckInstruction _ -> {}
+                case ArrayLoadInstruction _ -> valueCount--;
+                case InvokeInstruction call ->
+                        valueCount +=
+                                (call.opcode() == Opcode.INVOKESTATIC ? 1 : 0)
+                                        - call.typeSymbol().parameterCount();
+                default -> {
+                    return comparisonIndex - 1;
+                }
+            }
+            if (valueCount == 1) {
+                return index - 1;
+            }
+        }
+        return comparisonIndex - 1;
+    }
+
+    /**
+     * Returns the static type of what {@code instruction} pushes, or {@code Object} if it is
+     * unknown.
+     */
+    private static ClassDesc findResultType(List<CodeElement> elements, int instructionIndex) {
+        List<Label> passedLabels = new ArrayList<>();
+        int remainingCount = instructionIndex;
+        for (CodeElement element : elements) {
+            if (element instanceof LabelTarget target) {
+                passedLabels.add(target.label());
+            } else if (element instanceof Instruction && remainingCount-- == 0) {
+                return switch (element) {
+                    case FieldInstruction field -> field.typeSymbol();
+                    case InvokeInstruction call -> call.typeSymbol().returnType();
+                    case TypeCheckInstruction cast -> cast.type().asSymbol();
+                    case ConstantInstruction constant
+                            when constant.constantValue() instanceof ClassDesc ->
+                            CD_Class;
+                    case LoadInstruction load ->
+                            findVariableType(elements, load.slot(), passedLabels);
+                    default -> CD_Object;
+                };
+            }
+        }
+        return CD_Object;
+    }
+
+    private static ClassDesc findVariableType(
+            List<CodeElement> elements, int slot, List<Label> passedLabels) {
+        for (CodeElement element : elements) {
+            if (element instanceof LocalVariable variable
+                    && variable.slot() == slot
+                    && passedLabels.contains(variable.startScope())
+                    && !passedLabels.contains(variable.endScope())) {
+                return variable.typeSymbol();
+            }
+        }
+        return CD_Object;
     }
 
     private static boolean hasCanonicalInstances(JobClasses classes, ClassDesc type) {

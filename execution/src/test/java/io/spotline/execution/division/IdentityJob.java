@@ -4,8 +4,11 @@ import io.spotline.api.Job;
 import io.spotline.api.PartitionProcessor;
 import io.spotline.api.Pipeline;
 import java.time.DayOfWeek;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -18,12 +21,19 @@ public final class IdentityJob implements Job {
     public void define(Pipeline pipeline) {
         DayOfWeek day = DayOfWeek.MONDAY;
         Row sentinel = new Row(day);
+        Set<Row> markers = Collections.newSetFromMap(new IdentityHashMap<>());
+        markers.add(sentinel);
         Predicate<Row> isSentinel =
                 switch (pipeline.getArgument("comparison")) {
                     case "operator" -> row -> row == sentinel;
                     case "map" ->
                             row -> new IdentityHashMap<>(Map.of(sentinel, 1)).containsKey(row);
-                    default -> row -> row.day() == day && row.day() != DayOfWeek.FRIDAY;
+                    case "captured" -> markers::contains;
+                    default ->
+                            row ->
+                                    row.day() == day
+                                            && row.day() == List.of(day).get(0)
+                                            && row.day() != DayOfWeek.FRIDAY;
                 };
         pipeline.range(1)
                 .mapPartitions(

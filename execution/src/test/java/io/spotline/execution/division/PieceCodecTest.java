@@ -112,7 +112,7 @@ class PieceCodecTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"operator", "map"})
+    @ValueSource(strings = {"operator", "map", "captured"})
     void keepsTheIdentityOfARecord(String comparison, @TempDir Path directory) throws Exception {
         try (LoadedJob job = loadIdentityJob(comparison, directory)) {
             assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("rows"))

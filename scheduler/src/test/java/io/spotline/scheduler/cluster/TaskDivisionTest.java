@@ -35,21 +35,7 @@ class TaskDivisionTest {
 
     @BeforeEach
     void splitTask() {
-        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
-        cluster.addWorker(1, 1);
-        cluster.addWorker(2, 1);
-        cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
-        head = cluster.leases.getFirst();
-        cluster.startTask(head);
-        WorkerEvent.Builder event = WorkerEvent.newBuilder();
-        event.setProgress(
-                AttemptProgress.newBuilder()
-                        .setAttemptId(head.task().getAttemptId())
-                        .setRemainingMicros(10_000_000)
-                        .setDivisibleCount(99)
-                        .setPositionCount(100));
-        cluster.reportEvent(head.workerId(), event);
-        cluster.advanceTime(300_000);
+        head = startLongTask(cluster);
         reportSplit(HELPER_RANGE);
         helper = cluster.leases.getLast();
         cluster.startTask(helper);
@@ -62,6 +48,25 @@ class TaskDivisionTest {
                         .setKey(head.task().getKey());
         split.addRangesBuilder().setRange(releasedRange).setEstimatedMicros(PIECE_MICROS);
         cluster.reportEvent(head.workerId(), WorkerEvent.newBuilder().setSplit(split));
+    }
+
+    private static Lease startLongTask(ScriptedCluster cluster) {
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+        cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        Lease head = cluster.leases.getFirst();
+        cluster.startTask(head);
+        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+        event.setProgress(
+                AttemptProgress.newBuilder()
+                        .setAttemptId(head.task().getAttemptId())
+                        .setRemainingMicros(10_000_000)
+                        .setDivisibleCount(99)
+                        .setPositionCount(100));
+        cluster.reportEvent(head.workerId(), event);
+        cluster.advanceTime(300_000);
+        return head;
     }
 
     private PartitionInfo createPiece(long pieceId, PositionRange range) {
@@ -204,6 +209,17 @@ class TaskDivisionTest {
 
         assertThat(cluster.leases).isEmpty();
         assertLatestPieces(head, 50, PIECE_ID);
+    }
+
+    @Test
+    void requestsNoSplitOfAStageThatComparesReferences() {
+        ScriptedCluster comparingCluster = new ScriptedCluster();
+        comparingCluster.graphEditor = graph -> graph.putReferenceComparingOperators(0, "keyBy");
+
+        Lease lease = startLongTask(comparingCluster);
+
+        assertThat(comparingCluster.splitRequests).isEmpty();
+        assertThat(comparingCluster.leases).contains(lease);
     }
 
     @Test
