@@ -1,14 +1,19 @@
 # What the fixes after 0.3.0 cost
 
-The fixes add work to every job: a check of all files before the commit, digests of code and local inputs, and an account of
-every shard on every disk. The files in bugs/ give each fix's own cost.
+The fixes add work to every job: the leader reads the whole output before the commit, the client digests code and local inputs,
+and the leader accounts for every shard on every disk. The files in bugs/ give each fix's own cost.
 
-`spotline demo --scale large --trace none --workers 16` ran alternately on both builds, on 32 AMD EPYC cores (measured).
-Every run gave the expected digests.
+`spotline demo --scale large --trace none --workers 16` ran alternately on 0.3.0 (059e595) and a later build, on 32 AMD EPYC cores
+(measured). Every run gave the expected digests.
 
-| Build | Wall time of the job |
-| --- | --- |
-| 0.3.0 (059e595) | 49.9, 49.3 and 50.8 s |
-| 1cffa26d | 28.6, 41.5 and 37.4 s |
+| Later build | The job's wall time on 0.3.0 | On the later build | Ratio of the medians |
+| --- | --- | --- | --- |
+| 1cffa26d, which checks only the lengths of a job's own parts | 49.9, 49.3 and 50.8 s | 28.6, 41.5 and 37.4 s | 0.75 |
+| 0cec7141, which reads every part | 34.8, 32.4 and 45.1 s | 46.3, 44.4 and 47.4 s | 1.33 |
 
-The host was shared: the runs waited 32 to 311 CPU-seconds for a core. So the series shows no cost, and is no evidence of a gain.
+The host was shared, and 0.3.0 itself varied from 32 to 51 s. In the first series, the runs waited 32 to 311 CPU-seconds for a core, so
+it is no evidence of a gain. In the second they waited 3 to 24 s, and the whole command used 4% more CPU time, within 0.3.0's range.
+Assume that a job of this size takes a third longer. Reading the output is the suspect, but its share was not measured.
+
+For the 300 GB of output in the simulator's default job, that read takes 4 minutes at 10 Gbit/s (computed), and a new leader repeats it.
+The simulated figures omit it. Verifying on the workers, or by the store's own checksums, was not tried.
