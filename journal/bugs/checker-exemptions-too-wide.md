@@ -51,3 +51,6 @@ These stay, because they are as wide as their reasons:
 - `no_rollback` judges only workers that are younger than the record, because the task log does not show a lease's time.
 - A directory store has no request log, so its uploads are not seen. Store copies and committed file lists are documented.
 - A job may have its output inside a completed one.
+
+A second reader (a model) of fc098336 and 4102e7c6 found two cases that had become less strict. `stalls` skipped the part of a shortage
+before a coordinator's resume, and now divides the shortage there. The simulator excused a failure among three or more broken workers, and no longer does.

@@ -113,10 +113,12 @@ def check_stalls(timeline: Timeline) -> Iterator[str]:
         count = job.submission.min_worker_count
         shortages = set(list_shortages(timeline, count, includes_silence=False))
         # Only a timeout reveals a silent worker, and it restarts when a coordinator resumes.
-        shortages |= {
-            (max([start, *(time for time in resume_times if time < end)]), end)
-            for start, end in list_shortages(timeline, count, includes_silence=True)
-        }
+        for start, end in list_shortages(timeline, count, includes_silence=True):
+            restart_times = sorted(time for time in resume_times if start < time < end)
+            end_times = [time - RESUME_SLACK_SECONDS for time in restart_times]
+            shortages.update(
+                zip([start, *restart_times], [*end_times, end], strict=True)
+            )
         finish_time = get_last_finish_time(job)
         for start, end in sorted(shortages):
             detection_time = start + STALL_DETECTION_SECONDS

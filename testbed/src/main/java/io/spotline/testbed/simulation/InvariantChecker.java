@@ -56,9 +56,10 @@ final class InvariantChecker {
         idleStartSeconds.clear();
     }
 
-    /** A leader whose workers are all broken cannot tell that from a defective job. */
+    /** A leader whose one or two workers are all broken cannot tell that from a defective job. */
     void recordReport(SimulatedWorker worker) {
         if (worker.tasks.failureKind != null
+                && cluster.leader.countActiveWorkers() < 3
                 && cluster.leader.countActiveWorkers()
                         <= cluster.getLiveWorkers().stream()
                                 .filter(other -> other.tasks.failureKind != null)
