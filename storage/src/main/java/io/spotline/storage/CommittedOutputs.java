@@ -40,10 +40,11 @@ public final class CommittedOutputs {
             checkAncestors(uri);
         } else {
             Path file = StorageUris.getPath(uri);
-            Path ancestor = LocalFiles.findExistingAncestor(LocalFiles.getParent(file));
+            String parentUri = StorageUris.formatFileUri(LocalFiles.getParent(file));
             checkAncestors(
-                    StorageUris.formatFileUri(
-                            ancestor.toRealPath().resolve(ancestor.relativize(file))));
+                    StorageUris.joinUri(
+                            StorageUris.resolveLinks(parentUri),
+                            String.valueOf(file.getFileName())));
         }
     }
 

@@ -322,7 +322,14 @@ public final class Globs {
             if (StorageUris.getFileName(object.uri()).equals(OutputLayout.MANIFEST_NAME)
                     && !object.uri().equals(OutputLayout.getManifestUri(directoryUri))) {
                 String outputUri = object.uri().substring(0, object.uri().lastIndexOf('/') + 1);
-                addOutput(outputUri, prefix, pattern.isRecursive(), listing);
+                addOutput(outputUri, "", outputUri, prefix, pattern.isRecursive(), listing);
+            }
+        }
+        Set<String> visitedUris = new HashSet<>(Set.of(directoryUri));
+        for (ObjectInfo object : page.objects()) {
+            String parentUri = object.uri().substring(0, object.uri().lastIndexOf('/') + 1);
+            if (visitedUris.add(parentUri)) {
+                addLinkedOutputs(parentUri, prefix, pattern.isRecursive(), listing);
             }
         }
         return listing;
@@ -332,10 +339,40 @@ public final class Globs {
     private void addEnclosingOutputs(
             String directoryUri, String prefix, boolean recursive, Listing listing)
             throws IOException {
-        for (int index = directoryUri.length() - 1;
-                index > directoryUri.indexOf("//") + 1;
-                index = directoryUri.lastIndexOf('/', index - 1)) {
-            String outputUri = directoryUri.substring(0, index + 1);
+        addLinkedOutputs(directoryUri, prefix, recursive, listing);
+        addAncestorOutputs(directoryUri, directoryUri, prefix, recursive, listing);
+    }
+
+    /** A symbolic link in {@code directoryUri} can lead into an output, below its manifest. */
+    private void addLinkedOutputs(
+            String directoryUri, String prefix, boolean recursive, Listing listing)
+            throws IOException {
+        if (!StorageUris.isS3Uri(directoryUri)) {
+            String targetUri =
+                    StorageUris.joinUri(
+                            DirectoryObjectStore.runOperation(
+                                    directoryUri, _ -> StorageUris.resolveLinks(directoryUri)),
+                            "");
+            if (!targetUri.equals(directoryUri)) {
+                addAncestorOutputs(targetUri, directoryUri, prefix, recursive, listing);
+            }
+        }
+    }
+
+    /**
+     * Adds the outputs around {@code targetUri}, which the glob reaches as {@code directoryUri}.
+     */
+    private void addAncestorOutputs(
+            String targetUri,
+            String directoryUri,
+            String prefix,
+            boolean recursive,
+            Listing listing)
+            throws IOException {
+        for (int index = targetUri.length() - 1;
+                index > targetUri.indexOf("//") + 1;
+                index = targetUri.lastIndexOf('/', index - 1)) {
+            String outputUri = targetUri.substring(0, index + 1);
             try {
                 findManifest(outputUri);
             } catch (StoreAccessDeniedException e) {
@@ -345,7 +382,13 @@ public final class Globs {
                 // Credentials can be limited to a prefix below this directory.
                 manifestsByOutputUri.put(outputUri, Optional.empty());
             }
-            addOutput(outputUri, prefix, recursive, listing);
+            addOutput(
+                    outputUri,
+                    targetUri.substring(index + 1),
+                    directoryUri,
+                    prefix,
+                    recursive,
+                    listing);
         }
     }
 
@@ -369,14 +412,24 @@ public final class Globs {
                         + DestinationClaim.NAME);
     }
 
-    /** Adds the files under {@code prefix} if {@code outputUri} is an output. */
-    private void addOutput(String outputUri, String prefix, boolean recursive, Listing listing)
+    /**
+     * Adds the files under {@code prefix} if {@code outputUri} is an output. The glob reaches its
+     * directory {@code basePath} as {@code baseUri}.
+     */
+    private void addOutput(
+            String outputUri,
+            String basePath,
+            String baseUri,
+            String prefix,
+            boolean recursive,
+            Listing listing)
             throws IOException {
         Optional<OutputManifest> manifest = findManifest(outputUri);
         if (manifest.isEmpty()) {
             return;
         }
-        String pathPrefix = prefix.substring(Math.min(prefix.length(), outputUri.length()));
+        String pathPrefix =
+                basePath + prefix.substring(Math.min(prefix.length(), baseUri.length()));
         ListedOutput output = listedOutputsByUri.get(outputUri);
         if (output == null) {
             output = new ListedOutput(store, outputUri, manifest.get());
@@ -384,18 +437,21 @@ public final class Globs {
         }
         Set<String> listedPaths = output.getPaths();
         for (String name : manifest.get().outputs()) {
-            String directoryUri = outputUri + name + "/";
+            if (!basePath.isEmpty() && !basePath.startsWith(name + "/")) {
+                continue;
+            }
+            String directoryUri = basePath.isEmpty() ? baseUri + name + "/" : baseUri;
             listing.objects().tailMap(directoryUri).keySet().stream()
                     .takeWhile(uri -> uri.startsWith(directoryUri))
-                    .map(uri -> uri.substring(outputUri.length()))
+                    .map(uri -> basePath + uri.substring(baseUri.length()))
                     .filter(
                             path ->
                                     !listedPaths.contains(path)
                                             && !IndexFiles.isIndexOfInput(path, listedPaths))
-                    .forEach(path -> unlistedUris.add(outputUri + path));
+                    .forEach(path -> unlistedUris.add(baseUri + path.substring(basePath.length())));
         }
         for (OutputManifest.Entry file : output.listFiles(pathPrefix)) {
-            String uri = outputUri + file.path();
+            String uri = baseUri + file.path().substring(basePath.length());
             int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
             if (slashIndex < 0) {
                 listedUris.add(uri);
@@ -410,7 +466,8 @@ public final class Globs {
     private ObjectInfo pinListedFile(ListedOutput output, OutputManifest.Entry file, String uri) {
         try {
             ObjectInfo object = output.pinFile(file);
-            return new ObjectInfo(object.uri(), object.length(), object.etag(), uri);
+            String objectUri = file.object().equals(file.path()) ? uri : object.uri();
+            return new ObjectInfo(objectUri, object.length(), object.etag(), uri);
         } catch (IOException e) {
             errorsByUri.put(uri, e);
             return new ObjectInfo(uri, file.length(), "damaged");

@@ -160,4 +160,14 @@ public final class StorageUris {
         }
         return Integer.compare(left.length(), right.length());
     }
+
+    /** Resolves the symbolic links in a local {@code uri}, whose last names may be absent. */
+    public static String resolveLinks(String uri) throws IOException {
+        if (isS3Uri(uri)) {
+            return uri;
+        }
+        Path path = getPath(uri);
+        Path ancestor = LocalFiles.findExistingAncestor(path);
+        return formatFileUri(ancestor.toRealPath().resolve(ancestor.relativize(path)));
+    }
 }

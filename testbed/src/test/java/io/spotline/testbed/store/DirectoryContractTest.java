@@ -267,6 +267,34 @@ class DirectoryContractTest extends ObjectStoreContract {
     }
 
     @Test
+    void appliesTheManifestThroughASymbolicLink() throws IOException {
+        finishJob(store, writeAttempts(store, base + "out", 1));
+        Path parts = StorageUris.getPath(base + "out/counts");
+        Path links = Files.createDirectory(StorageUris.getPath(base + "links"));
+        Files.createSymbolicLink(links.resolve("latest"), parts);
+        List<String> globs =
+                List.of("links/latest/*", "links/latest", "links/*/part-*", "links/**");
+        for (String glob : globs) {
+            assertThat(Globs.expandGlob(store, base + glob))
+                    .hasSize(3)
+                    .allMatch(object -> object.uri().startsWith(base + "links/latest/"));
+        }
+
+        Path unlistedPart = Files.writeString(parts.resolve("part-00009.tsv"), "row");
+        for (String glob : globs) {
+            assertThatThrownBy(() -> Globs.expandGlob(store, base + glob))
+                    .hasMessageContaining("manifest does not list it");
+        }
+
+        Files.delete(unlistedPart);
+        Files.delete(parts.resolve("part-00001.tsv"));
+        for (String glob : globs) {
+            assertThatThrownBy(() -> Globs.expandGlob(store, base + glob))
+                    .hasMessageContaining("is damaged");
+        }
+    }
+
+    @Test
     void refusesAGlobThatContradictsTheManifest() throws IOException {
         finishJob(store, writeAttempts(store, base + "out", 1));
         Path parts = StorageUris.getPath(base + "out/counts");
