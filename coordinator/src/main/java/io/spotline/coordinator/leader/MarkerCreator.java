@@ -3,15 +3,21 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.OutputMarker;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /** Creates a job's {@link OutputMarker} only on the volume that the job has used so far. */
 final class MarkerCreator {
+    private static final double ROUNDING_TOLERANCE_SECONDS = 0.001;
+
     private MarkerCreator() {}
 
     /**
@@ -33,7 +39,7 @@ final class MarkerCreator {
         }
         // Releases before 0.4.0 wrote parts without a marker.
         if (!metadata.getSubmission().getJobSubmitted().getHasOutputMarker()
-                && hasWrittenParts(metadata)
+                && (hasCompletedSink(metadata) || hasSucceededSinkTask(metadata))
                 && !marker.hasAttemptsDirectory()) {
             marker.verifyMarker();
         }
@@ -41,7 +47,42 @@ final class MarkerCreator {
         return Optional.of(marker.readParentIdentity());
     }
 
-    private static boolean hasWrittenParts(JobMetadata metadata) {
+    /**
+     * No record lists the tasks of an incomplete stage. One has succeeded if the accounted time of
+     * successful attempts exceeds that of the completed stages and of all repeated attempts.
+     */
+    private static boolean hasSucceededSinkTask(JobMetadata metadata) {
+        JobSubmitted submission = metadata.getSubmission().getJobSubmitted();
+        Set<Integer> runningStageIndexes = new HashSet<>();
+        double remainingSeconds =
+                metadata.findRecord(RecordCase.ACCOUNTING)
+                        .map(MetadataRecord::getAccounting)
+                        .map(
+                                report ->
+                                        report.getTaskRunningSeconds()
+                                                - report.getRecomputedSeconds())
+                        .orElse(0.0);
+        for (StateRecord committed : metadata.records()) {
+            MetadataRecord record = committed.getRecord();
+            if (record.getStageResolved().hasLayout()) {
+                runningStageIndexes.add(record.getStageResolved().getStageIndex());
+            } else if (record.hasStageCompleted()) {
+                runningStageIndexes.remove(record.getStageCompleted().getStageIndex());
+                for (long computeMicros : record.getStageCompleted().getComputeMicrosList()) {
+                    remainingSeconds -= computeMicros / 1e6;
+                }
+            }
+        }
+        // The sample tasks of a resumed job belong to no running stage.
+        return !submission.hasResumption()
+                && remainingSeconds > ROUNDING_TOLERANCE_SECONDS
+                && !runningStageIndexes.isEmpty()
+                && runningStageIndexes.stream()
+                        .map(submission.getGraph()::getStages)
+                        .allMatch(RetainedResults::isSink);
+    }
+
+    private static boolean hasCompletedSink(JobMetadata metadata) {
         StageGraph graph = metadata.getSubmission().getJobSubmitted().getGraph();
         return metadata.records().stream()
                 .map(committed -> committed.getRecord().getStageCompleted())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The output is directly below the mount point. Renaming that directory simulates an unmount. */
 class MarkerCreatorTest {
@@ -38,6 +40,44 @@ class MarkerCreatorTest {
         mountVolume();
         assertThat(MarkerCreator.createMarker(job)).isPresent();
         assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
+    }
+
+    @Test
+    void requiresTheVolumeOfAnUpgradedJobWithAPartlyWrittenSink() throws IOException {
+        assertVolumeIsRequired(createJobWithRunningSink(0.5));
+    }
+
+    @Test
+    @ExpectedToFail("The records equal those of a job that has written no part.")
+    void requiresTheVolumeOfAnUpgradedJobWhoseAccountingShowsNoPart() throws IOException {
+        assertVolumeIsRequired(createJobWithRunningSink(0));
+    }
+
+    @Test
+    void marksUpgradedJobThatHasWrittenNoPart() throws IOException {
+        assertThat(MarkerCreator.createMarker(createJobWithRunningSink(0))).isPresent();
+    }
+
+    private void assertVolumeIsRequired(JobMetadata job) throws IOException {
+        Files.createDirectories(getAttemptsDirectory());
+        unmountVolume();
+
+        assertThatThrownBy(() -> MarkerCreator.createMarker(job)).hasMessageContaining("mount");
+        assertThat(directory.resolve("volume")).isEmptyDirectory();
+    }
+
+    private JobMetadata createJobWithRunningSink(double taskRunningSeconds) {
+        StateRecord.Builder resolution = StateRecord.newBuilder();
+        resolution
+                .getRecordBuilder()
+                .getStageResolvedBuilder()
+                .setLayout(StageLayout.getDefaultInstance());
+        StateRecord.Builder accounting = StateRecord.newBuilder();
+        accounting
+                .getRecordBuilder()
+                .getAccountingBuilder()
+                .setTaskRunningSeconds(taskRunningSeconds);
+        return new JobMetadata(List.of(createSubmission(), resolution.build(), accounting.build()));
     }
 
     @Test
