@@ -177,6 +177,22 @@ class ExportIT extends WorkerFaultFixture {
     }
 
     @Test
+    void refusesADirectoryOutputOfAnUnfinishedJobThroughASymbolicLink() throws Exception {
+        cluster.revokeWorkers();
+        Path parent = Files.createDirectory(directory.resolve("real"));
+        Files.createSymbolicLink(directory.resolve("alias"), parent);
+        submitJob(parent.resolve("next").toString()).expectExitCode(0);
+
+        for (String destination : List.of("alias/next", "real/next")) {
+            launcher.runCommand("put", "rows.tsv", destination).expectExitCode(3);
+            assertThat(launcher.runCommand("get", jobId, destination).expectExitCode(3).errors())
+                    .contains("unfinished job");
+        }
+        assertThat(parent.resolve("next")).doesNotExist();
+        launcher.checkCommand("get", jobId, "alias/next-copy");
+    }
+
+    @Test
     void printsOnlyTheJobIdIfTheDefinitionPrints() throws Exception {
         assertThat(submitJob(BUCKET_URI + "/other").expectExitCode(0).output())
                 .matches("[0-9a-f]{16}\n");

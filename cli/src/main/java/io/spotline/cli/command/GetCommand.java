@@ -1,9 +1,11 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.display.Formats;
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -18,7 +20,10 @@ final class GetCommand extends CommittedOutputCommand {
 
     @Override
     void readOutput(ObjectStore store, String outputUri, OutputManifest manifest)
-            throws IOException {
+            throws IOException, InterruptedException {
+        connection.checkNotReserved(
+                StorageUris.formatFileUri(directory.toAbsolutePath()),
+                MetadataState::areOverlapping);
         new OutputReader(store).downloadFiles(outputUri, manifest, directory);
         System.out.printf(
                 "downloaded %d files (%s) to %s%n",

@@ -36,8 +36,7 @@ final class PutCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         String directoryUri = StorageUris.resolveUri(destination, Path.of(""));
         try (ObjectStore store = connection.createStore()) {
-            connection.checkNotReserved(
-                    directoryUri, outputUri -> writesInto(directoryUri, outputUri));
+            connection.checkNotReserved(directoryUri, this::writesInto);
             List<ObjectInfo> files =
                     DirectoryUploader.uploadDirectory(store, source, directoryUri, _ -> {});
             long byteCount = files.stream().mapToLong(ObjectInfo::length).sum();

@@ -9,11 +9,12 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,8 +58,11 @@ public final class ConnectionOptions {
     /**
      * Refuses {@code destinationUri} if it conflicts with the output URI of an unfinished job. The
      * store can be used without a leader, so nothing is refused while none answers.
+     *
+     * @param conflictsWithOutput receives the destination and an output, without symbolic links
      */
-    public void checkNotReserved(String destinationUri, Predicate<String> conflictsWithOutput)
+    public void checkNotReserved(
+            String destinationUri, BiPredicate<String, String> conflictsWithOutput)
             throws IOException, InterruptedException {
         List<JobReport> jobs;
         try (ApiClient client = createClient()) {
@@ -68,7 +72,9 @@ public final class ConnectionOptions {
             return;
         }
         for (JobReport job : jobs) {
-            if (conflictsWithOutput.test(job.getOutputUri())) {
+            if (conflictsWithOutput.test(
+                    StorageUris.resolveLinks(destinationUri),
+                    StorageUris.resolveLinks(job.getOutputUri()))) {
                 throw new CommandException(
                         ExitCode.REFUSED,
                         "destination=%s overlaps %s, the output of the unfinished job %s"
