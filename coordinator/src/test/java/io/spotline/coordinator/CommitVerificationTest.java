@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -84,6 +85,82 @@ class CommitVerificationTest extends SingleMemberFixture {
 
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("cancelled");
         assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    @Test
+    void cancelsDeniedPublicationAfterALeaderChange() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+
+        group.stopMember(0);
+
+        assertSuccessorCancelsJob(jobId);
+    }
+
+    @Test
+    @ExpectedToFail("The successor cannot rule out that the pending attempt publishes the output.")
+    void cancelsDeniedPublicationAfterALeaderChangeDuringAnAttempt() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+        UnreliableStore.LookupListener denial = group.store.lookupListener;
+        CountDownLatch attemptStart = new CountDownLatch(1);
+        CountDownLatch tenureEnd = new CountDownLatch(1);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        attemptStart.countDown();
+                        tenureEnd.await();
+                    }
+                    denial.handleLookup(uri);
+                };
+        waitUntil("an attempt starts", () -> attemptStart.getCount() == 0);
+
+        group.stopMember(0);
+        tenureEnd.countDown();
+
+        assertSuccessorCancelsJob(jobId);
+    }
+
+    private void assertSuccessorCancelsJob(String jobId) throws Exception {
+        group.startAllMembers();
+        awaitStalledPublication(jobId);
+
+        assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    @Test
+    void failsJobWhosePartIsDamagedDuringAStalledPublication() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+        Path attempt =
+                LocalFiles.listChildren(getAttemptsDirectory("output", jobId).resolve("rows"))
+                        .getFirst();
+
+        Files.writeString(LocalFiles.listChildren(attempt).getFirst(), "x\n");
+        group.store.lookupListener = _ -> {};
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("failed");
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    private String runJobUntilPublicationIsDenied() throws Exception {
+        String jobId = group.submitJob("output");
+        Path attempts = getAttemptsDirectory("output", jobId);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME) && hasStagingDirectory(attempts)) {
+                        throw new StoreAccessDeniedException(uri, new AccessDeniedException(uri));
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            awaitStalledPublication(jobId);
+        }
+        return jobId;
+    }
+
+    private void awaitStalledPublication(String jobId) throws Exception {
+        waitUntil(
+                "the job stalls",
+                () -> group.getJob(jobId).getStallReason().contains("cannot publish"));
     }
 
     private static boolean hasStagingDirectory(Path attempts) throws IOException {

@@ -112,6 +112,35 @@ public final class OutputPublisher {
                 outputUri, directory -> stageDirectory(commit, directory));
     }
 
+    /**
+     * Throws {@link ObjectChangedException} if a part is damaged while the atomic step is pending.
+     * Reads only the versions that are not in {@code verifiedObjects}.
+     */
+    public void verifyPendingParts(
+            OutputCommit commit, String stagingName, Set<ObjectInfo> verifiedObjects)
+            throws IOException {
+        // Another leader can publish during the verification, and a user then move the parts.
+        if (isPublicationPending(commit, stagingName)
+                && !new PartVerifier(store, commit, Map.of(), verifiedObjects)
+                        .findDamagedParts()
+                        .isEmpty()
+                && !areAllPartsAbsent(commit)
+                && isPublicationPending(commit, stagingName)) {
+            throw new ObjectChangedException(
+                    OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()), null);
+        }
+    }
+
+    private boolean isPublicationPending(OutputCommit commit, String stagingName)
+            throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
+        return (StorageUris.isS3Uri(attemptsUri)
+                        || DirectoryObjectStore.runOperation(
+                                attemptsUri,
+                                directory -> Files.isDirectory(directory.resolve(stagingName))))
+                && !holdsOutput(commit);
+    }
+
     /** Returns whether {@code commit} has parts, and none of them exists among the attempts. */
     public boolean areAllPartsAbsent(OutputCommit commit) throws IOException {
         String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());

@@ -46,6 +46,8 @@ import java.util.stream.IntStream;
  */
 final class JobPublisher {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration DENIED_RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MARKER_POLL_INTERVAL = Duration.ofMillis(2);
     private static final long CONTENT_OBJECT_ID = 1;
@@ -65,16 +67,24 @@ final class JobPublisher {
     private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    /** The jobs whose commit this leader has decided, and whose output has never been visible. */
+    /** The jobs with a decided commit whose output is known never to have been visible. */
     private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
 
+    /** The jobs that this leader has been denied to publish, and cannot have published since. */
     private final Set<Long> deniedJobIds = ConcurrentHashMap.newKeySet();
+
     private final Set<Long> cancelledJobIds = ConcurrentHashMap.newKeySet();
 
     JobPublisher(Leader leader, ObjectStore store) {
         this.leader = leader;
         this.store = store;
-        publisher = new OutputPublisher(store, unpublishedJobIds::remove);
+        publisher =
+                new OutputPublisher(
+                        store,
+                        jobId -> {
+                            unpublishedJobIds.remove(jobId);
+                            deniedJobIds.remove(jobId);
+                        });
     }
 
     /** Returns why the job's verification or publication is being retried. */
@@ -208,9 +218,12 @@ final class JobPublisher {
                         store,
                         convertCommit(job, proposal),
                         ReusedParts.findSourceUris(submission, proposal),
-                        verifiedObjectsByJobId.computeIfAbsent(
-                                job.getJobId(), _ -> ConcurrentHashMap.newKeySet()))
+                        getVerifiedObjects(job.getJobId()))
                 .findDamagedParts();
+    }
+
+    private Set<ObjectInfo> getVerifiedObjects(long jobId) {
+        return verifiedObjectsByJobId.computeIfAbsent(jobId, _ -> ConcurrentHashMap.newKeySet());
     }
 
     private void rejectCommit(JobDefinition job, List<PartId> damagedParts)
@@ -244,6 +257,9 @@ final class JobPublisher {
     void publishJob(JobSubmitted submission, CommitDecided decision)
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
+        if (findDenialState(job.getJobId()).orElse(false)) {
+            unpublishedJobIds.add(job.getJobId());
+        }
         retryStep(
                 job,
                 () -> {
@@ -252,7 +268,15 @@ final class JobPublisher {
                         endJob(job, JobReport.newBuilder().setState(JobStates.CANCELLED));
                         return;
                     }
-                    publishOutput(submission, decision);
+                    try {
+                        publishOutput(submission, decision);
+                    } catch (StoreAccessDeniedException e) {
+                        deniedJobIds.add(job.getJobId());
+                        if (unpublishedJobIds.contains(job.getJobId())) {
+                            commitDenialState(job.getJobId(), true);
+                        }
+                        throw e;
+                    }
                     endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
                 });
     }
@@ -266,6 +290,33 @@ final class JobPublisher {
             cancelledJobIds.add(jobId);
             while (unpublishedJobIds.contains(jobId) && isLeadingJob(jobId)) {
                 leader.awaitJobEnd(jobId, RETRY_DELAY);
+            }
+        }
+    }
+
+    private Optional<Boolean> findDenialState(long jobId) {
+        return leader.getState()
+                .findJob(jobId)
+                .flatMap(job -> job.findRecord(RecordCase.PUBLICATION_DENIED))
+                .map(MetadataRecord::getPublicationDenied);
+    }
+
+    private void commitDenialState(long jobId, boolean isDenied)
+            throws IOException, InterruptedException {
+        if (findDenialState(jobId).orElse(false) != isDenied) {
+            leader.getAppender()
+                    .commitRecord(
+                            leader.getClock().createRecord(jobId).setPublicationDenied(isDenied));
+        }
+    }
+
+    /** Precedes an attempt, so that no successor or recovered group cancels a visible output. */
+    private void clearDenialState(long jobId) throws IOException, InterruptedException {
+        if (findDenialState(jobId).isPresent()) {
+            commitDenialState(jobId, false);
+            if (!leader.awaitLogged(leader.getState().getPosition().getSequence(), LOG_TIMEOUT)) {
+                throw new IOException(
+                        "the decision log was not written within timeout=" + LOG_TIMEOUT);
             }
         }
     }
@@ -291,6 +342,9 @@ final class JobPublisher {
             throw new ObjectChangedException(
                     OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId()), null);
         }
+        publisher.verifyPendingParts(
+                commit, decision.getStagingName(), getVerifiedObjects(job.getJobId()));
+        clearDenialState(job.getJobId());
         // The end of the tenure must not interrupt the withdrawal of a stale manifest.
         CompletableFuture<Boolean> publication = new CompletableFuture<>();
         Thread.startVirtualThread(
@@ -307,14 +361,12 @@ final class JobPublisher {
                 });
         try {
             Futures.awaitResult(publication);
-        } catch (StoreAccessDeniedException e) {
-            deniedJobIds.add(job.getJobId());
-            throw e;
         } catch (ObjectNotFoundException e) {
             // The parts existed at the decision, and only a published output is a user's to move.
             if (!decision.getIsVerified()
                     || !StorageUris.isS3Uri(job.getOutputUri())
                     || unpublishedJobIds.contains(job.getJobId())
+                    || deniedJobIds.contains(job.getJobId())
                     || !publisher.areAllPartsAbsent(commit)) {
                 throw e;
             }
@@ -345,7 +397,7 @@ final class JobPublisher {
                         && problemsByJobId.put(jobId, problem) == null) {
                     leader.getAppender().proposeLogMessage(jobId, problem);
                 }
-                Thread.sleep(RETRY_DELAY);
+                Thread.sleep(deniedJobIds.contains(jobId) ? DENIED_RETRY_DELAY : RETRY_DELAY);
             }
         }
         problemsByJobId.remove(jobId);

@@ -98,7 +98,7 @@ final class RetainedJob {
             return false;
         }
         return switch (record.getRecordCase()) {
-            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED -> true;
+            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_DENIED -> true;
             case JOB_ENDED -> acceptsEnd(record);
             default -> {
                 Slot slot = findSlot(record);
@@ -271,6 +271,7 @@ final class RetainedJob {
                     COMMIT_DECIDED,
                     JOB_ENDED,
                     OUTPUT_MARKED,
+                    PUBLICATION_DENIED,
                     REUSE_CHECKED,
                     DATA_SAVED,
                     DATA_RELEASED ->
