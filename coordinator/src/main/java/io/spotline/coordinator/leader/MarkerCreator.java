@@ -3,6 +3,7 @@ package io.spotline.coordinator.leader;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
@@ -49,24 +50,23 @@ final class MarkerCreator {
 
     /**
      * No record lists the tasks of an incomplete stage. One has succeeded if the accounted time of
-     * successful attempts exceeds that of the completed stages and of all repeated attempts.
+     * successful attempts exceeds that of the completed stages and of their possible repetitions.
      */
     private static boolean hasSucceededSinkTask(JobMetadata metadata) {
         JobSubmitted submission = metadata.getSubmission().getJobSubmitted();
         Set<Integer> runningStageIndexes = new HashSet<>();
-        double remainingSeconds =
+        JobReport accounting =
                 metadata.findRecord(RecordCase.ACCOUNTING)
-                        .map(MetadataRecord::getAccounting)
-                        .map(
-                                report ->
-                                        report.getTaskRunningSeconds()
-                                                - report.getRecomputedSeconds())
-                        .orElse(0.0);
+                        .orElse(MetadataRecord.getDefaultInstance())
+                        .getAccounting();
+        double remainingSeconds = accounting.getTaskRunningSeconds();
+        double repeatedSeconds = 0;
         for (StateRecord committed : metadata.records()) {
             MetadataRecord record = committed.getRecord();
             if (record.getStageResolved().hasLayout()) {
                 runningStageIndexes.add(record.getStageResolved().getStageIndex());
             } else if (record.hasStageCompleted()) {
+                repeatedSeconds = accounting.getRecomputedSeconds();
                 runningStageIndexes.remove(record.getStageCompleted().getStageIndex());
                 for (long computeMicros : record.getStageCompleted().getComputeMicrosList()) {
                     remainingSeconds -= computeMicros / 1e6;
@@ -75,7 +75,7 @@ final class MarkerCreator {
         }
         // The sample tasks of a resumed job belong to no running stage.
         return !submission.hasResumption()
-                && remainingSeconds > ROUNDING_TOLERANCE_SECONDS
+                && remainingSeconds - repeatedSeconds > ROUNDING_TOLERANCE_SECONDS
                 && !runningStageIndexes.isEmpty()
                 && runningStageIndexes.stream()
                         .map(submission.getGraph()::getStages)

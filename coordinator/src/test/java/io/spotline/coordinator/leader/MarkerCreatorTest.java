@@ -76,6 +76,7 @@ class MarkerCreatorTest {
         accounting
                 .getRecordBuilder()
                 .getAccountingBuilder()
+                .setRecomputedSeconds(4)
                 .setTaskRunningSeconds(taskRunningSeconds);
         return new JobMetadata(List.of(createSubmission(), resolution.build(), accounting.build()));
     }
