@@ -10,3 +10,18 @@ A second reader (a model), who wrote none of these changes, compared each test w
 | `Ec2DriverIT` | An order above the limit is refused instead of reduced. | As strict. It tests both sides of the limit, still with unlisted instances. |
 | `SideOutputTest.addsNothingToTheResultsOfOtherJobs` | Its TSV output with a text column was replaced, because such a sink now describes its columns. | Weaker. That job is restored, and its side outputs may hold only that description. |
 | `StageIdentityTest` | An unreadable value makes a stage unknown instead of opaque, and another generator replaces `SplittableRandom`. | Stricter: an unknown stage is in doubt even with unchanged arguments. `StageEditTest` covers `SplittableRandom`, which now has a digest. |
+
+## Later changes
+
+Another second reader (a model), who wrote none of these changes, compared each test with its version before the commit.
+
+| Commit | Test | Change | Verdict |
+| --- | --- | --- | --- |
+| a9f77e7a | `stallsOnFullFileSystemAndMovesTheWork` | Moved to `FullFileSystemIT`. Another file fills the file system after the worker's start. | As strict. At most 1 MiB is free as before, and the job and the three checks are the same. |
+| a9f77e7a | `HangingTaskIT`, `MappedTableTest` | One more job, and one more test. | Stricter. |
+| 9f9969da | `FailureRuleTest`, `StallReportTest`, `TaskDivisionTest` | Only additions. | Stricter. |
+| a2da2490 | The restore tests of `StallReportTest` and `TransferTest` | The flag `is_object_unreadable` became `ObjectFault`. | Weaker as a pair. The scheduler's test of a rebuild within 60 s uses `OBJECT_FAULT_REFUSED`, and no test showed that a worker reports it. `TransferTest.classifiesAFailedRestoreByItsHttpStatus` now does, and covers throttling too. By design, the file I/O error of the worker's test now causes a rebuild only after 10 minutes. |
+| e1bbbeff | `ClusterLifecycleIT.temporaryClusterEndsWithItsLauncher` | A third case sends SIGKILL after the first part. | Stricter. The other two cases keep their wait condition and assertions. |
+| 76e4ada5 | `ScriptedWorker`, `CommitVerificationTest`, `ObjectStoreContract` | Real digests, an extracted condition, and one more constructor argument. | As strict. No assertion changed. |
+| 42ded76c | `ExportContract.leavesALaterExportUnchangedAfterAPause` | Four copies start before the pause, and the later export has fewer files. | Stricter. It keeps both assertions, and also forbids a leftover file. |
+| 42ded76c | `keepsAclOfAnEmptyOutputDirectory`, the mutant `exports` | An extracted helper, and a pattern that follows the source. | As strict. The mutant still writes `_SUCCESS` before the copies. |

@@ -11,6 +11,7 @@ import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.ObjectFault;
@@ -19,11 +20,16 @@ import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.storage.StorageUris;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 class TransferTest extends TestCluster {
     // The file takes several chunks.
@@ -165,6 +171,44 @@ class TransferTest extends TestCluster {
                         target,
                         createTransfer(TRANSFER_KIND_RESTORE, partition).setObjectId(objectId));
         assertThat(result.getObjectFault()).isEqualTo(ObjectFault.OBJECT_FAULT_NONE);
+    }
+
+    /** The jar is a local file, so it is readable in each case. */
+    @ParameterizedTest
+    @CsvSource({
+        "403, OBJECT_FAULT_REFUSED",
+        "500, OBJECT_FAULT_INTERNAL_ERROR",
+        "503, OBJECT_FAULT_NONE"
+    })
+    @RestoreSystemProperties
+    void classifiesAFailedRestoreByItsHttpStatus(int statusCode, ObjectFault expectedFault)
+            throws Exception {
+        HttpServer mock =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        mock.createContext(
+                "/",
+                exchange -> {
+                    exchange.sendResponseHeaders(statusCode, -1);
+                    exchange.close();
+                });
+        System.setProperty("aws.endpointUrlS3", "http://127.0.0.1:" + mock.getAddress().getPort());
+        System.setProperty("aws.region", "us-east-1");
+        System.setProperty("aws.accessKeyId", "test");
+        System.setProperty("aws.secretAccessKey", "test");
+        mock.start();
+        try {
+            TransferFinished result =
+                    runTransfer(
+                            target,
+                            createTransfer(TRANSFER_KIND_RESTORE, partition)
+                                    .setObjectUri("s3://bucket/checkpoint"));
+
+            assertThat(result.getOutcome()).isEqualTo(TRANSFER_OUTCOME_FAILED);
+            assertThat(result.getErrorMessage()).contains("Status Code: " + statusCode);
+            assertThat(result.getObjectFault()).isEqualTo(expectedFault);
+        } finally {
+            mock.stop(0);
+        }
     }
 
     @Test

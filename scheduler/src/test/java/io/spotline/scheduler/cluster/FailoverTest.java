@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RevocationStatistics;
@@ -24,6 +26,33 @@ class FailoverTest {
         cluster.advanceTime(ScriptedCluster.GRACE_MICROS);
         cluster.submitChain(2, 2, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.finishStagesBefore(1);
+    }
+
+    /** A submission of release 0.3.0 lacks {@code has_output_marker}. */
+    @Test
+    void requiresTheOutputMarkerOfAnUpgradedJobOnWorkers() {
+        JobSubmitted.Builder submission =
+                cluster.records.stream()
+                        .filter(MetadataRecord::hasJobSubmitted)
+                        .findFirst()
+                        .orElseThrow()
+                        .getJobSubmitted()
+                        .toBuilder()
+                        .clearHasOutputMarker();
+        submission.getDefinitionBuilder().setOutputUri("file:///volume/output");
+        cluster.records.replaceAll(
+                record ->
+                        record.hasJobSubmitted()
+                                ? record.toBuilder().setJobSubmitted(submission).build()
+                                : record);
+        cluster.replaceLeader();
+        cluster.addWorker(3, 1);
+        cluster.advanceTime(ScriptedCluster.GRACE_MICROS);
+
+        assertThat(cluster.messagesByWorkerId.get(3L))
+                .flatMap(LeaderMessage::getStartedJobsList)
+                .map(JobStart::getHasOutputMarker)
+                .containsExactly(true);
     }
 
     @Test
