@@ -6,9 +6,11 @@
 | An independent tester (a model) of the core | `sort -T .` on three file systems that another program had filled failed its job in 3 s. | Every nonzero status was the task's fault. | "No space left on device" is the worker's fault while the file system has less room than half of the unused budget. | `stallsWhileACommandLacksSpaceWithinTheBudget`, with the control `failsJobWhoseCommandWritesToAnotherFullDevice` |
 | An independent tester (a model) of faults | After the first fix, a worker that restarted on its disk had half of its budget, and a valid job failed. The default budget had always shrunk in this way. | The dead worker's files were deleted after the measurement. | They are deleted before it. | `countsTheFilesOfADeadWorkerAsFreeSpace` |
 | The same tester | After the second fix, a command that fits on no disk was retried without end. | Any shortfall of the budget excused its error. | Only a shortfall of over half does. | `failsOversizedCommandWhileMostOfTheBudgetIsFree` |
+| The same tester | After that fix, an oversized `dd` was still retried without end. | Unlike `fallocate`, it leaves the disk full. Storing its stderr failed, which was always the worker's fault. | That ENOSPC is a part of the command's failure, and the same rule applies. | The `dd` case of the same test, and `PipeTest.reportsFailedCommandWhoseStderrCannotBeStored` |
 
 **Decision:** space that another program takes from a running worker is no evidence against a job. The job stalls with the error, without a timeout, and continues when the space returns.
 A worker cannot know how much a failed command needed. So one that needs most of the budget can fail from a smaller shortfall, as in 0.3.0, and an oversized one stalls during a larger one.
+The latter is open: `failsOversizedCommandWhileMostOfTheBudgetIsOccupied`. ENOSPC on the engine's own files, which include a command's stdout, never counts.
 A command that hides or translates the error's text still counts as failing.
 
 **Open:** a command that really fills the file system before the budget is reached, such as `dd`, is still retried without end. The copier of its stderr then gets ENOSPC too,

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The failure of a task attempt, classified for the scheduler. */
 public final class TaskFailedException extends Exception {
+    /** The JDK has no exception class for ENOSPC, and a command reports it on its stderr. */
+    public static final String ENOSPC_MESSAGE = "No space left on device";
+
     private static final long serialVersionUID = 1L;
 
     private final FailureKind kind;

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only worker has a file system that is smaller than its {@code --disk-budget}. */
 class FullFileSystemIT extends WorkerFaultFixture {
@@ -102,14 +105,34 @@ class FullFileSystemIT extends WorkerFaultFixture {
         awaitNumbers(submitCommand("head -c 40M /dev/zero >scratch && sleep 1 && cat"), 1);
     }
 
-    @Test
-    void failsOversizedCommandWhileMostOfTheBudgetIsFree() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"fallocate -l 200M scratch", "dd if=/dev/zero of=scratch bs=1M count=200"})
+    void failsOversizedCommandWhileMostOfTheBudgetIsFree(String script) throws Exception {
         Files.write(fillFileSystem(), new byte[FILE_SYSTEM_BYTES / 4]);
 
-        String jobId = submitCommand("fallocate -l 200M scratch");
+        String jobId = submitCommand(script);
 
         assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
                 .contains("No space left on device");
+    }
+
+    @Test
+    @ExpectedToFail("A worker does not know how many bytes a failed command required")
+    void failsOversizedCommandWhileMostOfTheBudgetIsOccupied() throws Exception {
+        fillFileSystem();
+
+        String jobId = submitCommand("fallocate -l 200M scratch");
+
+        assertThat(
+                        cluster.awaitReport(
+                                        jobId,
+                                        "the job fails or stalls",
+                                        job ->
+                                                List.of(JobStates.FAILED, JobStates.STALLED)
+                                                        .contains(job.getState()))
+                                .getState())
+                .isEqualTo(JobStates.FAILED);
     }
 
     @Test

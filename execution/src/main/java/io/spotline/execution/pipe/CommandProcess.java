@@ -2,6 +2,7 @@ package io.spotline.execution.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -247,7 +248,16 @@ final class CommandProcess implements Closeable {
         if (failure != null) {
             waitForEndOfErrors();
         }
-        checkCopier(errorCopier, "stderr");
+        try {
+            checkCopier(errorCopier, "stderr");
+        } catch (IOException exception) {
+            if (failure == null
+                    || !exception.toString().contains(TaskFailedException.ENOSPC_MESSAGE)) {
+                throw exception;
+            }
+            // The command may have filled the disk. The worker decides after deleting its files.
+            failure += ", and " + exception.getMessage();
+        }
         if (failure != null) {
             throw createFailure(failure);
         }

@@ -211,6 +211,16 @@ class PipeTest {
         }
     }
 
+    @Test
+    void reportsFailedCommandWhoseStderrCannotBeStored() throws Exception {
+        Files.createSymbolicLink(directory.resolve("stderr"), Path.of("/dev/full"));
+        try (CommandProcess process = startScript("echo a >&2; exit 3", new AtomicBoolean())) {
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(CommandFailedException.class)
+                    .hasMessageContainingAll("exited with status 3", "No space left on device");
+        }
+    }
+
     /** The script waits until its output is on disk, and then damages it. */
     @ParameterizedTest
     @ValueSource(

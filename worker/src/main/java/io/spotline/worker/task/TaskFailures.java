@@ -95,9 +95,8 @@ final class TaskFailures {
         return failure.getCause() instanceof StorageException || isOutOfSpace(failure);
     }
 
-    /** The JDK has no exception class for ENOSPC, and a command reports it on its stderr. */
     static boolean isOutOfSpace(TaskFailedException failure) {
-        return failure.getFailure().getMessage().contains("No space left on device");
+        return failure.getFailure().getMessage().contains(TaskFailedException.ENOSPC_MESSAGE);
     }
 
     static boolean isOutOfMemory(Throwable failure) {
