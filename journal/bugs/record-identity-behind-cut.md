@@ -9,4 +9,5 @@
   restarted it, and that some enum comparisons counted. Captured values, both operands and the scopes of variables are examined now.
 - Cost: Those stages run undivided, also if the comparison is harmless.
 - Limit: A comparison inside the JDK or a library, such as `equals` of an array, is not found. The determinism rules forbid it.
+  `PieceCodecTest.keepsTheIdentityOfARecordThatALibraryCompares` shows the wrong output, and is expected to fail.
 - Test: `PieceCodecTest.keepsTheIdentityOfARecord`, `dividesAFunctionThatComparesEnums`, `TaskDivisionTest.requestsNoSplitOfAStageThatComparesReferences`

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -29,6 +30,8 @@ public final class IdentityJob implements Job {
                     case "map" ->
                             row -> new IdentityHashMap<>(Map.of(sentinel, 1)).containsKey(row);
                     case "captured" -> markers::contains;
+                    case "library" ->
+                            row -> new AtomicReference<>(sentinel).compareAndSet(row, row);
                     default ->
                             row ->
                                     row.day() == day

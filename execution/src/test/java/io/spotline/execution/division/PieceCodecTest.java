@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -119,6 +120,14 @@ class PieceCodecTest {
                     .containsOnly("true");
             assertIndivisible(() -> runDivided(job), "compares references");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the job's own bytecode is searched for reference comparisons",
+            withExceptions = AssertionError.class)
+    void keepsTheIdentityOfARecordThatALibraryCompares(@TempDir Path directory) throws Exception {
+        assertThat(runDivided(loadIdentityJob("library", directory))).containsOnly("true");
     }
 
     @Test

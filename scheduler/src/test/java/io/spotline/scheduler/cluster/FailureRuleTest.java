@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job fails only on evidence against itself, and otherwise stalls with the reason. */
 class FailureRuleTest {
@@ -329,6 +330,32 @@ class FailureRuleTest {
         addWorker(1, BUDGET_BYTES);
 
         assertStallsAfterResults(4);
+    }
+
+    /** Stage 2 joins two sources of 3 disk budgets each. The complete fleet has 5 disks. */
+    @Test
+    @ExpectedToFail("The size estimate covers only one stage and its inputs")
+    void failsJobWhoseStagesTogetherExceedTheDisksDespiteAnAbsentWorker() {
+        cluster.graphEditor =
+                graph -> {
+                    graph.getStagesBuilder(2).addInputs(graph.getStages(1).getInputs(0));
+                    graph.getStagesBuilder(1)
+                            .clearInputs()
+                            .setSource(graph.getStages(0).getSource());
+                };
+        cluster.partitionBytes = BUDGET_BYTES / 4;
+        for (long workerId = 1; workerId <= 5; workerId++) {
+            addWorker(workerId, BUDGET_BYTES);
+        }
+        cluster.submitChain(3, 12, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.removeWorker(5);
+        for (int resultCount = 0; resultCount < 16; resultCount++) {
+            cluster.finishTask(1);
+        }
+
+        cluster.failEveryLease(createDiskFailure(cluster.partitionBytes), 3600);
+
+        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.FAILED);
     }
 
     @Test

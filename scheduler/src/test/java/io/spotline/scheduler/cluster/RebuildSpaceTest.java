@@ -9,6 +9,7 @@ import io.spotline.protocol.message.TaskFailed;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildSpaceTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -39,9 +40,24 @@ class RebuildSpaceTest {
         assertThat(cluster.deletedKeys).extracting(PartitionKey::getStageIndex).containsExactly(3);
     }
 
-    /** Stage 3 joins stage 1, which reads stage 0, with stage 2, which is a source. */
     @Test
     void evictsALaterInputOfAJoinUntilTheEarlierOneIsRebuilt() {
+        removeWorkerDuringJoin();
+        cluster.addWorker(3, 1);
+
+        assertRebuildEvictsLaterInput(300);
+    }
+
+    @Test
+    @ExpectedToFail("Full disks are inconclusive while a worker is absent, so nothing is evicted")
+    void evictsALaterInputOfAJoinDespiteAnAbsentWorker() {
+        removeWorkerDuringJoin();
+
+        assertRebuildEvictsLaterInput(3600);
+    }
+
+    /** Stage 3 joins stage 1, which reads stage 0, with stage 2, which is a source. */
+    private void removeWorkerDuringJoin() {
         cluster.graphEditor =
                 graph -> {
                     graph.getStagesBuilder(3).addInputs(graph.getStages(2).getInputs(0));
@@ -54,14 +70,16 @@ class RebuildSpaceTest {
         cluster.submitChain(4, 2, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.finishStagesBefore(3);
         cluster.removeWorker(1);
-        cluster.addWorker(3, 1);
+    }
+
+    private void assertRebuildEvictsLaterInput(int timeoutSeconds) {
         TaskFailed.Builder failure =
                 ScriptedCluster.createFailure(
                                 FailureKind.FAILURE_KIND_WORKER, "exceeds diskBudgetBytes")
                         .setExceedsDiskBudget(true);
 
         assertThat(cluster.leases).map(ScriptedCluster.Lease::getStageIndex).contains(0);
-        for (int second = 0; second < 300 && cluster.deletedKeys.isEmpty(); second++) {
+        for (int second = 0; second < timeoutSeconds && cluster.deletedKeys.isEmpty(); second++) {
             List.copyOf(cluster.leases).stream()
                     .filter(lease -> lease.getStageIndex() < 3)
                     .forEach(lease -> cluster.failTask(lease, failure));
