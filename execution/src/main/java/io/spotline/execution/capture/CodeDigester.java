@@ -104,6 +104,9 @@ final class CodeDigester {
     private final Set<String> usedClassNames = new HashSet<>();
     private final Set<String> instantiatedClassNames = new HashSet<>();
     private final Set<MemberName> staticFields = new HashSet<>();
+    private final Map<MemberName, Integer> indexesByMethod = new HashMap<>();
+    // Declarations and array creations name these classes, which does not initialize them.
+    private final Deque<String> pendingNamedClasses = new ArrayDeque<>();
     private Reach reach = Reach.OWN_CODE;
 
     private CodeDigester(JobClasses classes, Scope scope) {
@@ -149,7 +152,24 @@ final class CodeDigester {
 
     private Code digestMethods(List<MemberName> roots) {
         pendingMethods.addAll(roots);
-        Map<MemberName, Integer> indexesByMethod = new HashMap<>();
+        addPendingMethods();
+        // Reading a static field initializes its class, so a class that is only named adds its code
+        // but no fields, unless a library can use it.
+        Set<MemberName> readFields =
+                scope.exposesAllMembers() ? staticFields : new HashSet<>(staticFields);
+        Set<String> classNames =
+                scope.exposesAllMembers() ? usedClassNames : new HashSet<>(usedClassNames);
+        for (String className; (className = pendingNamedClasses.poll()) != null; ) {
+            // Naming a library's type, as in @Nullable, runs none of its code.
+            if (classes.findClass(className).isPresent()) {
+                addInstances(className);
+                addPendingMethods();
+            }
+        }
+        return new Code(hash.getAsLong(), reach, readFields, classNames, indexesByMethod.keySet());
+    }
+
+    private void addPendingMethods() {
         for (MemberName method; (method = pendingMethods.poll()) != null; ) {
             Integer index = indexesByMethod.putIfAbsent(method, indexesByMethod.size());
             if (index == null) {
@@ -158,8 +178,6 @@ final class CodeDigester {
                 hash.putInt(index);
             }
         }
-        return new Code(
-                hash.getAsLong(), reach, staticFields, usedClassNames, indexesByMethod.keySet());
     }
 
     private void addMethod(MemberName method) {
@@ -185,6 +203,9 @@ final class CodeDigester {
                 .flatMap(List::stream)
                 .forEach(field -> addClass(field.className()));
         body.classLiterals.forEach(this::addSignatureInstances);
+        if (scope.exposesAllMembers()) {
+            pendingNamedClasses.addAll(body.arrayElementClassNames);
+        }
     }
 
     private static Reach findReach(String methodName) {
@@ -282,10 +303,7 @@ final class CodeDigester {
                 .forEach(method -> pendingMethods.add(getName(className, method)));
         ClassDeclaration declaration = new ClassDeclaration(model, isExposedField, isExposedMethod);
         hash.putLong(declaration.computeDigest());
-        // Naming a library's type, as in @Nullable, runs none of its code.
-        declaration.listPossibleClassNames().stream()
-                .filter(name -> classes.findClass(name).isPresent())
-                .forEach(this::addInstances);
+        pendingNamedClasses.addAll(declaration.listPossibleClassNames());
     }
 
     /**

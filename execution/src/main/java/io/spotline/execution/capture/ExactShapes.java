@@ -176,7 +176,17 @@ final class ExactShapes implements ShapeReader {
             // Its method handles derive from its record class and the fields of its format.
             fields.removeIf(field -> field.getType() != Class.class);
         }
-        return new Shape(Kind.FIELDS, typeDigest, fields, jarTypes);
+        // The components have only the values, so the type's digest binds each index to a name.
+        List<String> fieldNames =
+                fields.stream()
+                        .map(
+                                field ->
+                                        field.getDeclaringClass() == type
+                                                ? field.getName()
+                                                : field.toString())
+                        .toList();
+        return new Shape(
+                Kind.FIELDS, ValueShapes.hashText(typeDigest + " " + fieldNames), fields, jarTypes);
     }
 
     /** A logger counts by its name. Its other state belongs to the process. */

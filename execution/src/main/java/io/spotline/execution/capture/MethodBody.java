@@ -6,6 +6,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
@@ -18,6 +19,8 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
@@ -65,6 +68,9 @@ final class MethodBody {
 
     /** The class literals that are direct arguments of operators, which no library receives. */
     final List<String> recordClassLiterals = new ArrayList<>();
+
+    /** The element classes of the arrays that the method creates. */
+    final List<String> arrayElementClassNames = new ArrayList<>();
 
     /** The calls that get the logger of a class literal, of which they use only the name. */
     final List<MemberName> loggerLookups = new ArrayList<>();
@@ -132,6 +138,9 @@ final class MethodBody {
             case BranchInstruction branch -> addLabel(branch.target());
             case TableSwitchInstruction table -> addCases(table.cases(), table.defaultTarget());
             case LookupSwitchInstruction table -> addCases(table.cases(), table.defaultTarget());
+            case NewReferenceArrayInstruction array ->
+                    addArrayCreation(array, array.componentType());
+            case NewMultiArrayInstruction array -> addArrayCreation(array, array.arrayType());
             // The text has the operands: a slot, an increment or a type's name.
             default -> hash.putString(instruction.toString());
         }
@@ -174,6 +183,11 @@ final class MethodBody {
                 && getName(call.method())
                         .getQualifiedName()
                         .equals("java.lang.Class.desiredAssertionStatus");
+    }
+
+    private void addArrayCreation(Instruction creation, ClassEntry type) {
+        hash.putString(creation.toString());
+        arrayElementClassNames.add(JobClasses.getClassName(type).replaceAll("^\\[+L|;$", ""));
     }
 
     private void addFieldAccess(FieldInstruction access) {

@@ -11,10 +11,14 @@ import io.spotline.execution.capture.CodeDigester.Scope;
 import io.spotline.execution.capture.ValueDigester.Digest;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.function.Predicate;
@@ -82,6 +86,9 @@ public final class OperatorIdentifier {
         if (closure.reach != Reach.OWN_CODE) {
             jarDigest += classes.getJarContent().digestEntries(closure.reach);
             closure.isUnknown |= !classes.getJarContent().isComplete();
+        }
+        if (!closure.isUnknown) {
+            closure.addAliasing(operator);
         }
         return new OperatorIdentity(
                 closure.codeDigest,
@@ -180,6 +187,18 @@ public final class OperatorIdentifier {
                         .filter(fields::add)
                         .ifPresent(this::addField);
             }
+        }
+
+        /** Requires that no value is unknown, so that the classes of all fields are initialized. */
+        void addAliasing(OperatorFunctions operator) {
+            List<@Nullable Object> roots = new ArrayList<>();
+            operator.functions().forEach(roots::add);
+            fields.stream()
+                    .sorted(Comparator.comparing(Field::toString))
+                    .forEach(field -> roots.add(ValueShapes.readField(field, null)));
+            OptionalLong digest = AliasDigester.digestAliasing(digester, roots);
+            valueDigest += digest.orElse(0);
+            isUnknown |= digest.isEmpty();
         }
 
         private void addField(Field field) {

@@ -237,6 +237,8 @@ class StageEditTest {
                     static class Call { int ploidy = EDIT; } interface Site { void setCall(Call call); } | Site.class | 1 | 2
                     static class Call { int ploidy = EDIT; } @Subtype(name = "DEL", value = Call.class) interface Site {} | Site.class | 1 | 2
                     static final class Call implements Site { int ploidy = EDIT; } sealed interface Site {} | Site.class | 1 | 2
+                    static class Call { int ploidy = EDIT; } | new Call[0].getClass() | 1 | 2
+                    static class Call { int ploidy = EDIT; } | new Call[0][0].getClass() | 1 | 2
                     static class Settings { int limit = EDIT; } | "Settings" | 1 | 2
                     """)
     void editOfADeclarationThatALibraryCanReadChangesTheIdentity(
@@ -293,6 +295,88 @@ class StageEditTest {
                                 .getUnknownOperatorName())
                 .isEmpty();
         assertThat(marker).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    sealed interface Aligner {} | 0
+                    sealed interface Aligner {} | com.vendor.library.Library.getValue()
+                    interface Aligner { default void copyTo(Gpu target) {} } | 0
+                    interface Aligner {} | new Gpu[0].length + com.vendor.library.Library.getValue()
+                    """)
+    void initializerOfAClassThatIsOnlyNamedDoesNotRun(String declaration, String expression)
+            throws Exception {
+        Path marker = directory.resolve("initialized");
+        String members =
+                """
+                record Cpu() implements Aligner {}
+                record Gpu() implements Aligner {
+                    static final String DEVICE = "" + new java.io.File("EDIT").mkdir();
+                    public String toString() { return DEVICE; }
+                }
+                """;
+        String definition =
+                "Aligner aligner = new Cpu(); pipeline.range(1).writeText(\"out\", _ -> \"\" + aligner + %s);"
+                        .formatted(expression);
+
+        StageIdentity identity =
+                identifyStages(members + declaration, definition, marker.toString()).getFirst();
+
+        assertThat(identity.getUnknownOperatorName()).isEmpty();
+        assertThat(marker).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    static class Limits { EDIT } | var limits = new Limits();
+                    EDIT | var limits = this;
+                    """)
+    void renamedFieldsChangeTheIdentity(String members, String setup) throws Exception {
+        String definition =
+                setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + limits.minDepth);";
+
+        assertThat(identifyStages(members, definition, "int minDepth = 10, strictDepth = 20;"))
+                .isNotEqualTo(
+                        identifyStages(members, definition, "int lowDepth = 10, minDepth = 20;"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    static final Set<String> ALL = new HashSet<>(); | Set<String> samples = EDIT == 1 ? new HashSet<>() : ALL; | (samples == ALL)
+                    '' | int[] row = {0}; int[][] matrix = {row, EDIT == 1 ? row : row.clone()}; | ++matrix[0][0] + matrix[1][0]
+                    record Cell(int[] row) {} | int[][] rows = {{0}, {0}}; var cells = List.of(new Cell(rows[0]), new Cell(rows[1]), new Cell(rows[EDIT - 1])); | cells.indexOf(cells.get(2))
+                    '' | int[][] rows = {{0}, {0}}; var table = Map.of("a", rows[0], "b", rows[1], "c", rows[EDIT - 1]); | (table.get("a") == table.get("c"))
+                    static final ThreadLocal<Long> FIRST = new ThreadLocal<>(), SECOND = EDIT == 1 ? FIRST : new ThreadLocal<>(); | '' | (FIRST == SECOND)
+                    """)
+    void editOfAliasingChangesTheIdentity(String members, String setup, String expression)
+            throws Exception {
+        editChangesTheIdentityOfAComparableStage(members, setup, expression);
+    }
+
+    @Test
+    @ExpectedToFail("The engine does not observe the files that a function opens")
+    void editOfAFileThatAFunctionReadsPreventsReuse() throws Exception {
+        Path file = Files.writeString(directory.resolve("threshold.txt"), "1");
+        String definition =
+                """
+                pipeline.range(1).writeText("out", _ -> callUnchecked(
+                        () -> java.nio.file.Files.readString(java.nio.file.Path.of("EDIT"))));
+                """;
+        StageIdentity original = identifyStages("", definition, file.toString()).getFirst();
+        Files.writeString(file, "20");
+
+        assertThat(identifyStages("", definition, file.toString()))
+                .filteredOn(stage -> stage.getUnknownOperatorName().isEmpty())
+                .doesNotContain(original);
     }
 
     static List<String> listLoggerDeclarations() {
