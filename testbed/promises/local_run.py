@@ -24,6 +24,7 @@ from promises.retaining_clients import RetainingClients
 from promises.workload import SPARSE_FILE_BYTES, Workload
 
 WIDE_TASK_LOG_BYTES = 2_000_000
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
 def find_libfaketime() -> Path:
@@ -73,6 +74,9 @@ def run_seed(
     recorder = Recorder(directory)
     configuration = get_configuration(seed)
     disk_size = configuration.disk_size
+    # libfaketime names its semaphores by process id, which repeats in each PID namespace.
+    if not directory.resolve().is_relative_to(SHARED_MEMORY_DIRECTORY):
+        mount_disk(SHARED_MEMORY_DIRECTORY, disk_size)
     disks = mount_disk(directory / "disks", disk_size)
     if configuration.large_job_kind == "wide":
         mount_disk(workload.sparse_file.parent, disk_size)
