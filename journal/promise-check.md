@@ -417,3 +417,21 @@ The bound from the task log was added after 18002 had passed on 0.3.0. The bound
 At `88dc668`, seed 13845 passed, but 15116 and 21009 failed `monotonic_times`: an unlogged end lowered the wall time. At `f93f336`, seeds 34, 13845 and 15116 passed, and 21009 omitted the
 [tasks of silent workers](bugs/compute-time-counted-twice-or-omitted.md). At `47b408c`, 8811 passed at a load average of about 140, and 15503 showed [a clock step](bugs/clock-step-during-restart.md).
 Of the other new seeds, 21001 to 21026, 15501 to 15505, 9851 and 11851, none failed. Seeds 21001 to 21008 ran with the earlier checks.
+
+## 100 seeds at 9b33ef1
+
+Seeds: 6871-6876, 7871-7873, 8871-8873, 9871-9876, 10871-10876, 11871-11880, 12871-12880, 13871-13878, 14871-14878, 15871-15882,
+16871-16878, 17871-17878, 18871-18874 and 22101-22108, with `--parallel 8` beside other work. 95 passed.
+
+- 8871 to 8873 ran together, and their tasks were still ending at the timeout. 8872 then ran on 0.3.0 and 9b33ef1 at once. Both passed, with
+  wide stages of 92 and 14 s against 95 and 14 s. The other two were not repeated.
+- 13875: `/dev/shm` held 8,600 files, and libfaketime names its semaphores by process id, which repeats in every PID namespace.
+  Each run now mounts its own `/dev/shm`, and the seed passed once with that.
+- 15875: the checkpoint of stage 11 was deleted as its job failed, 0.7 s after the leader logged the completion of its only consumer, a sink.
+  Either the checker lacked that completion, or `RetainedDataBuilder` dropped the stage. Not resolved.
+
+On the same build, the independent history check found no violation in 6,875 requests under 25 faults. At e8d19a9, the nightly pipeline
+at `large` gave the expected digests under `crash`, with 39 revocations and two leader changes on 16 workers.
+
+An independent tester (a model) of recovery saw one resumed job stay stalled for 150 s on full 8 MiB disks after one revocation, with failing restores.
+That has not been repeated, and has no control.

@@ -8,8 +8,10 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.FieldTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.attribute.ConstantValueAttribute;
 import java.lang.classfile.attribute.EnclosingMethodAttribute;
 import java.lang.classfile.attribute.InnerClassInfo;
 import java.lang.classfile.attribute.InnerClassesAttribute;
@@ -35,6 +37,9 @@ final class ClassDeclaration {
 
     private static final Pattern INNERMOST_TYPE_ARGUMENTS = Pattern.compile("<[^<>]*>");
 
+    private static final ClassFile CLASS_FILES =
+            ClassFile.of(ClassFile.ConstantPoolSharingOption.NEW_POOL);
+
     private final byte[] classFile;
 
     /** Only the selected fields and methods count. */
@@ -51,12 +56,10 @@ final class ClassDeclaration {
                                     default -> false;
                                 });
         classFile =
-                ClassFile.of(ClassFile.ConstantPoolSharingOption.NEW_POOL)
-                        .transformClass(
-                                model,
-                                selection.andThen(
-                                        (builder, element) ->
-                                                copyElement(model, builder, element)));
+                CLASS_FILES.transformClass(
+                        model,
+                        selection.andThen(
+                                (builder, element) -> copyElement(model, builder, element)));
     }
 
     long computeDigest() {
@@ -69,7 +72,12 @@ final class ClassDeclaration {
      */
     List<String> listPossibleClassNames() {
         List<String> classNames = new ArrayList<>();
-        for (PoolEntry entry : ClassFile.of().parse(classFile).constantPool()) {
+        byte[] withoutConstants =
+                CLASS_FILES.transformClass(
+                        CLASS_FILES.parse(classFile),
+                        ClassTransform.transformingFields(
+                                FieldTransform.dropping(ConstantValueAttribute.class::isInstance)));
+        for (PoolEntry entry : CLASS_FILES.parse(withoutConstants).constantPool()) {
             if (entry instanceof ClassEntry type) {
                 classNames.add(JobClasses.getClassName(type));
             } else if (entry instanceof Utf8Entry text) {
