@@ -6,4 +6,6 @@
 - **Cost:** More requests per file of an output. After an interrupted upload, another output needs an emptied destination. If the destination of a running upload is deleted and reused, its larger files in flight still replace the new ones.
 - **Test:** `ExportContract.refusesToUploadAnotherOutputDuringAnUpload`
 
-Found by an independent tester (a model) of the clients. Fixed.
+Found by an independent tester (a model) of the clients. The reused destination is open (`ExportContract.leavesALaterUploadUnchangedAfterAPause`).
+Creating every object conditionally, and deleting an existing one that differs, passed that test. It was not kept, because a repeated
+upload then failed on the sharded store with `ObjectChangedException`.

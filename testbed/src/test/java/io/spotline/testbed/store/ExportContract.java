@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.DirectoryUploader;
 import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputExporter;
+import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -148,19 +153,10 @@ interface ExportContract extends AssembledFilesContract {
                             getStore().deleteObject(getBaseUri() + "plain/.spotline-export");
                             exportOutput("other", "plain", "counts");
                         }
-                        try {
-                            return method.invoke(getStore(), arguments);
-                        } catch (InvocationTargetException e) {
-                            throw e.getCause();
-                        }
+                        return invokeStore(method, arguments);
                     }
                 };
-        var pausedStore =
-                (ObjectStore)
-                        Proxy.newProxyInstance(
-                                getClass().getClassLoader(),
-                                new Class<?>[] {ObjectStore.class},
-                                replaceBeforeCopy);
+        ObjectStore pausedStore = createStoreProxy(replaceBeforeCopy);
         String outputUri = getBaseUri() + "out";
         var exporter =
                 new OutputExporter(
@@ -421,6 +417,70 @@ interface ExportContract extends AssembledFilesContract {
         new OutputReader(getStore()).downloadOutput(copyUri, directory.resolve("copy"));
         assertThat(directory.resolve("copy/counts/part-00001.tsv"))
                 .hasContent(StoreFixtures.formatPart(1, 1));
+    }
+
+    /**
+     * Commits an output whose only part is {@code content}, and downloads it to {@code directory}.
+     */
+    private Path createLocalOutput(Path directory, long jobId, byte[] content) throws IOException {
+        String outputUri = getBaseUri() + "job" + jobId;
+        getStore()
+                .putBytes(OutputLayout.getAttemptUri(outputUri, jobId, "rows", "", 0, 1), content);
+        var part =
+                new OutputCommit.Part(
+                        1, content.length, Hashing.xxh3_64().hashBytesToLong(content));
+        ObjectStoreContract.finishJob(
+                getStore(),
+                new OutputCommit(
+                        outputUri,
+                        jobId,
+                        List.of(new OutputCommit.Output("rows", "", List.of(part)))));
+        new OutputReader(getStore()).downloadOutput(outputUri, directory);
+        return directory;
+    }
+
+    @Test
+    @ExpectedToFail("A file over 4 MiB is uploaded unconditionally")
+    default void leavesALaterUploadUnchangedAfterAPause(@TempDir Path directory)
+            throws IOException {
+        int length = 5 << 20;
+        byte[] expected = StoreFixtures.generateBytes(length);
+        Path firstOutput = createLocalOutput(directory.resolve("first"), 1, new byte[length]);
+        Path laterOutput = createLocalOutput(directory.resolve("later"), 2, expected);
+        String copyUri = getBaseUri() + "copy";
+        String partUri = copyUri + "/rows/part-00000";
+        InvocationHandler replaceBeforePut =
+                (_, method, arguments) -> {
+                    if (method.getName().startsWith("put") && arguments[0].equals(partUri)) {
+                        getStore().deletePrefix(copyUri);
+                        DirectoryUploader.uploadDirectory(
+                                getStore(), laterOutput, copyUri, _ -> {});
+                    }
+                    return invokeStore(method, arguments);
+                };
+        ObjectStore pausedStore = createStoreProxy(replaceBeforePut);
+
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        pausedStore, firstOutput, copyUri, _ -> {}))
+                .isInstanceOf(OutputConflictException.class);
+
+        assertThat(Arrays.mismatch(getStore().readBytes(partUri), expected)).isEqualTo(-1);
+    }
+
+    private ObjectStore createStoreProxy(InvocationHandler handler) {
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
+    }
+
+    private Object invokeStore(Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(getStore(), arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
     }
 
     @Test
