@@ -434,4 +434,5 @@ On the same build, the independent history check found no violation in 6,875 req
 at `large` gave the expected digests under `crash`, with 39 revocations and two leader changes on 16 workers.
 
 An independent tester (a model) of recovery saw one resumed job stay stalled for 150 s on full 8 MiB disks after one revocation, with failing restores.
-That has not been repeated, and has no control.
+Only a failed task evicts later stages, and a failed restore does not. The tester also saw three of four `coordinator recover` runs omit 10 to 15 s of a running task's
+compute time, and count the task as recomputed. Neither has been repeated, or has a control.

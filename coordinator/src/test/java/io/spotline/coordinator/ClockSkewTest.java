@@ -44,12 +44,15 @@ class ClockSkewTest {
             group.startAllMembers();
             long startNanos = System.nanoTime();
             String jobId = group.submitJob("output");
+            Duration submissionLatency = Duration.ofNanos(System.nanoTime() - startNanos);
             group.store.isDown = true;
             waitUntil("the job has waited for 5 s", () -> group.getJob(jobId).getWallSeconds() > 5);
             double wallSeconds = group.getJob(jobId).getWallSeconds();
             group.stopMember(0);
             group.wipeMember(0);
             group.store.isDown = false;
+            // The store's clock does not show how long the submission's record took to reach it.
+            Thread.sleep(submissionLatency);
 
             Coordinator.recoverGroup(group.getStoreUri());
             group.clockOffsetsByIndex.put(0, Duration.ofMinutes(-10));
