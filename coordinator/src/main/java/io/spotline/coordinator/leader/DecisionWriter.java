@@ -74,10 +74,9 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         }
         appender.commitTenureStart(start.setLeaderEpoch(leaderEpoch).build());
         lastEntry = last;
-        // The store sets the entry's modification time before it makes the entry durable.
-        long estimatedMicros = context.clusterClock().estimateLeaderMicros();
         appendEntry();
         if (start.hasRestoredState() && state.getJobs().stream().anyMatch(job -> !job.isEnded())) {
+            long estimatedMicros = context.clusterClock().estimateLeaderMicros();
             long loggedMicros =
                     retryRequest(() -> log.estimateLeaderMicros(lastEntry, state::isJobUnfinished));
             context.clusterClock().correctLag(loggedMicros - estimatedMicros);
