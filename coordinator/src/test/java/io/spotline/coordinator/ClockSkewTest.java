@@ -2,7 +2,6 @@ package io.spotline.coordinator;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
@@ -43,24 +42,37 @@ class ClockSkewTest {
     void keepsWallTimeOfAStoreOutageAfterRecoveryOnAClockThatIsBehind() throws Exception {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.startAllMembers();
-            long startNanos = System.nanoTime();
-            String jobId = group.submitJob("output");
-            group.store.isDown = true;
-            waitUntil("the job has waited for 5 s", () -> group.getJob(jobId).getWallSeconds() > 5);
-            double wallSeconds = group.getJob(jobId).getWallSeconds();
-            group.stopMember(0);
-            group.wipeMember(0);
-            group.store.isDown = false;
-
-            Coordinator.recoverGroup(group.getStoreUri());
-            group.clockOffsetsByIndex.put(0, Duration.ofMinutes(-10));
-            group.startAllMembers();
-
-            double recoveredSeconds = group.getJob(jobId).getWallSeconds();
-            assertThat(recoveredSeconds).isBetween(0.0, (System.nanoTime() - startNanos) / 1e9 + 1);
-            // This known issue is intermittent, so @ExpectedToFail cannot mark it.
-            assumeThat(recoveredSeconds).isGreaterThanOrEqualTo(wallSeconds);
+            assertRecoveryKeepsWallTime(group);
         }
+    }
+
+    @Test
+    void keepsWallTimeOfAStoreOutageWhileARecoveredLeaderAwaitsAWorker() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            try (ScriptedWorker _ =
+                    ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
+                assertRecoveryKeepsWallTime(group);
+            }
+        }
+    }
+
+    private static void assertRecoveryKeepsWallTime(TestGroup group) throws Exception {
+        long startNanos = System.nanoTime();
+        String jobId = group.submitJob("output");
+        group.store.isDown = true;
+        waitUntil("the job has waited for 5 s", () -> group.getJob(jobId).getWallSeconds() > 5);
+        double wallSeconds = group.getJob(jobId).getWallSeconds();
+        group.stopMember(0);
+        group.wipeMember(0);
+        group.store.isDown = false;
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.clockOffsetsByIndex.put(0, Duration.ofMinutes(-10));
+        group.startAllMembers();
+
+        assertThat(group.getJob(jobId).getWallSeconds())
+                .isBetween(wallSeconds, (System.nanoTime() - startNanos) / 1e9 + 1);
     }
 
     @Test

@@ -66,7 +66,7 @@ final class JobReporter {
         JobReport report = createReport(job.get());
         boolean isLogged = awaitLogged(getDecisionSequence(jobId));
         return Optional.of(
-                replaceUnloggedTimes(job.get(), isLogged ? report : markStalled(jobId, report)));
+                replaceUnloggedTimes(jobId, isLogged ? report : markStalled(jobId, report)));
     }
 
     /**
@@ -100,7 +100,7 @@ final class JobReporter {
                                     <= leader.getDecisions().getLoggedSequence();
                     summaries.add(
                             replaceUnloggedTimes(
-                                            job, isLogged ? report : markStalled(jobId, report))
+                                            jobId, isLogged ? report : markStalled(jobId, report))
                                     .toBuilder()
                                     .clearStages()
                                     .clearDecisions()
@@ -128,31 +128,21 @@ final class JobReporter {
     }
 
     /**
-     * Takes the compute and billed times from the decision log, unless {@code report} is final. A
-     * recovered group continues from there, so later values could decrease. The wall time is that
-     * of the replicated accounting of {@code job}, because every leader derives it from the
-     * submission.
+     * Takes the times from the decision log, unless {@code report} is final. A recovered group
+     * continues from there, so later values could decrease. Only the wall time advances without the
+     * log, because every leader derives it from the submission.
      */
-    private JobReport replaceUnloggedTimes(JobMetadata job, JobReport report) {
+    private JobReport replaceUnloggedTimes(long jobId, JobReport report) {
         if (JobStates.isTerminal(report.getState())) {
             return report;
         }
-        JobReport accounting = leader.getDecisions().getLoggedAccounting(job.getJobId());
+        JobReport accounting = leader.getDecisions().getLoggedAccounting(jobId);
         JobReport.Builder logged = report.toBuilder();
         JobMetadata.copyAccountedTimes(accounting, logged);
         double wallSeconds =
-                job.records().stream()
-                        .map(StateRecord::getRecord)
-                        // An end that is not logged yet has already replaced the accounting.
-                        .map(
-                                record ->
-                                        record.hasJobEnded()
-                                                ? record.getJobEnded()
-                                                : record.getAccounting())
-                        .mapToDouble(JobReport::getWallSeconds)
-                        .reduce(accounting.getWallSeconds(), Math::max);
-        // A new leader makes no accounting record while it awaits the workers.
-        wallSeconds = Math.max(wallSeconds, report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
+                Math.max(
+                        accounting.getWallSeconds(),
+                        report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
         return logged.setWallSeconds(wallSeconds)
                 .setAccountedWallSeconds(accounting.getWallSeconds())
                 .build();
