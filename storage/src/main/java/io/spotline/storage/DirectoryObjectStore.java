@@ -69,6 +69,13 @@ final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+        try (FileChannel source = FileChannel.open(file)) {
+            return writeObject(uri, false, temporaryFile -> copyToFile(source, temporaryFile));
+        }
+    }
+
+    @Override
     public ObjectWriter openWriter(String uri, long length) throws IOException {
         return runOperation(uri, file -> new DirectoryObjectWriter(uri, file));
     }

@@ -1,9 +1,11 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,7 @@ public final class DirectoryUploader {
         SUCCESS_MARKERS
     }
 
-    /** A conditional upload holds its file in memory. */
-    private static final long MAX_CONDITIONAL_BYTES = 4 << 20;
+    private static final int COMPARISON_BUFFER_BYTES = 64 << 10;
 
     private final ObjectStore store;
     private final String sourcePrefix;
@@ -96,6 +97,7 @@ public final class DirectoryUploader {
         ParallelTransfers.transferAll(files, file -> outputs.checkWritable(mapUri(file.uri())));
     }
 
+    /** Returns the claims to release after the upload. A completed export keeps its claim. */
     private List<DestinationClaim> acquireClaims(List<ObjectInfo> files) throws IOException {
         List<DestinationClaim> claims = new ArrayList<>();
         List<DestinationClaim> newClaims = new ArrayList<>();
@@ -103,10 +105,12 @@ public final class DirectoryUploader {
             for (Map.Entry<String, OutputManifest> output : manifestsByDestinationUri.entrySet()) {
                 DestinationClaim claim =
                         new DestinationClaim(store, output.getKey(), output.getValue());
-                claims.add(claim);
                 if (!claim.isHeld()) {
                     claim.acquireClaim();
                     newClaims.add(claim);
+                    claims.add(claim);
+                } else if (OutputManifest.findManifest(store, output.getKey()).isEmpty()) {
+                    claims.add(claim);
                 }
             }
             // Another upload can have ended, and released its claim, since the first check.
@@ -130,17 +134,40 @@ public final class DirectoryUploader {
             store.putFile(uri, StorageUris.getPath(file.uri()));
             return;
         }
+        // A version that is read before the ownership check cannot belong to a later output.
+        Optional<ObjectInfo> existingObject = store.findObject(uri);
         checkOwnership(outputUri.get());
         if (uri.equals(outputUri.get() + DestinationClaim.NAME)) {
             return;
         }
-        if (file.length() <= MAX_CONDITIONAL_BYTES) {
-            if (store.putIfAbsent(uri, store.readBytes(file.uri()))) {
+        if (existingObject.isPresent()) {
+            if (hasEqualContent(existingObject.get(), file)) {
                 return;
             }
-            checkOwnership(outputUri.get());
+            store.deleteVersion(existingObject.get());
         }
-        store.putFile(uri, StorageUris.getPath(file.uri()));
+        if (!store.putFileIfAbsent(uri, StorageUris.getPath(file.uri()))
+                && !hasEqualContent(store.headObject(uri), file)) {
+            throw new OutputConflictException(
+                    outputUri.get(), "another process has written " + uri + " during the upload");
+        }
+    }
+
+    private boolean hasEqualContent(ObjectInfo object, ObjectInfo file) throws IOException {
+        if (object.length() != file.length()) {
+            return false;
+        }
+        try (InputStream objectInput = store.openObject(object, 0);
+                InputStream fileInput = store.openObject(file, 0)) {
+            for (long offset = 0; offset < file.length(); offset += COMPARISON_BUFFER_BYTES) {
+                if (!Arrays.equals(
+                        objectInput.readNBytes(COMPARISON_BUFFER_BYTES),
+                        fileInput.readNBytes(COMPARISON_BUFFER_BYTES))) {
+                    return false;
+                }
+            }
+            return true;
+        }
     }
 
     /** An equal upload can have written the manifest and released the claim. */

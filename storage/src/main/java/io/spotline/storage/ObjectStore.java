@@ -120,6 +120,13 @@ public interface ObjectStore extends AutoCloseable {
     void putFile(String uri, Path file) throws IOException;
 
     /**
+     * Like {@link #putFile}, but replaces no object.
+     *
+     * @return false if an object exists, which stays; it can be this upload after a lost reply
+     */
+    boolean putFileIfAbsent(String uri, Path file) throws IOException;
+
+    /**
      * Creates the object {@code uri} with the bytes of exactly the version {@code source}. Within
      * one S3 endpoint the server copies them; only between two endpoints do they pass through a
      * temporary file.
@@ -137,16 +144,15 @@ public interface ObjectStore extends AutoCloseable {
         }
         if (!StorageUris.isS3Uri(source.uri())) {
             DirectoryObjectStore.checkVersion(source);
-            putFile(uri, StorageUris.getPath(source.uri()));
+            boolean isCreated = putFileIfAbsent(uri, StorageUris.getPath(source.uri()));
             DirectoryObjectStore.checkVersion(source);
-            return true;
+            return isCreated;
         }
         Path file = Files.createTempFile("spotline-copy-", null);
         try (InputStream input = openObject(source, 0);
                 var output = Files.newOutputStream(file)) {
             input.transferTo(output);
-            putFile(uri, file);
-            return true;
+            return putFileIfAbsent(uri, file);
         } finally {
             Files.deleteIfExists(file);
         }

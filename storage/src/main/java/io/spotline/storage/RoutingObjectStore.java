@@ -37,6 +37,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+        return selectStore(uri).putFileIfAbsent(uri, file);
+    }
+
+    @Override
     public boolean copyObject(ObjectInfo source, String uri) throws IOException {
         ObjectStore store = selectStore(uri);
         return store.equals(selectStore(source.uri()))

@@ -146,7 +146,21 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void putFile(String uri, Path file) throws IOException {
-        uploader.putFile(uri, file);
+        uploader.putFile(uri, file, /* ifNoneMatch= */ null);
+    }
+
+    @Override
+    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+        try {
+            uploader.putFile(uri, file, "*");
+            return true;
+        } catch (StorageException e) {
+            // A server can refuse with status 409 or 412, or close the connection during the body.
+            if (findObject(uri).isPresent()) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     @Override

@@ -85,7 +85,7 @@ final class S3Uploader {
                 body.createRequestBody(progress));
     }
 
-    void putFile(String uri, Path file) throws IOException {
+    void putFile(String uri, Path file, @Nullable String ifNoneMatch) throws IOException {
         try (FileSource source = new FileSource(file)) {
             long length = source.getLength();
             long partBytes = computePartBytes(length, preferredPartBytes);
@@ -95,14 +95,17 @@ final class S3Uploader {
             }
             if (length <= partBytes) {
                 Body body = source.createBody(0, length);
-                requests.sendWithRetries(uri, progress -> sendPut(uri, body, null, progress));
+                requests.sendWithRetries(
+                        uri, progress -> sendPut(uri, body, ifNoneMatch, progress));
             } else {
-                putMultipart(uri, source, partBytes);
+                putMultipart(uri, source, partBytes, ifNoneMatch);
             }
         }
     }
 
-    private void putMultipart(String uri, FileSource source, long partBytes) throws IOException {
+    private void putMultipart(
+            String uri, FileSource source, long partBytes, @Nullable String ifNoneMatch)
+            throws IOException {
         String uploadToken = UUID.randomUUID().toString();
         String uploadId = createUpload(uri, uploadToken, ChecksumAlgorithm.CRC32_C);
         boolean isCompleted = false;
@@ -115,7 +118,8 @@ final class S3Uploader {
             }
             requests.sendWithRetries(
                     uri,
-                    progress -> sendComplete(uri, uploadId, uploadToken, parts, null, progress));
+                    progress ->
+                            sendComplete(uri, uploadId, uploadToken, parts, ifNoneMatch, progress));
             isCompleted = true;
         } catch (ObjectNotFoundException e) {
             // The store has discarded the upload; a new one can succeed.

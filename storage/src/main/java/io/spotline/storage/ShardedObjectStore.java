@@ -32,13 +32,18 @@ final class ShardedObjectStore extends RoutingObjectStore {
         return shards.get(Math.floorMod(hash.getLeastSignificantBits(), shards.size()));
     }
 
+    /** Every shard serves the same local files. */
+    private List<ObjectStore> selectShards(String prefix) {
+        return StorageUris.isS3Uri(prefix) ? shards : List.of(selectStore(prefix));
+    }
+
     /** Returns the whole listing as one page. */
     @Override
     public ListPage listPage(String prefix, boolean recursive, @Nullable String token)
             throws IOException {
         Queue<ListPage> pages = new ConcurrentLinkedQueue<>();
         ParallelTransfers.transferAll(
-                shards, shard -> pages.add(shard.listAllPages(prefix, recursive)));
+                selectShards(prefix), shard -> pages.add(shard.listAllPages(prefix, recursive)));
         return new ListPage(
                 pages.stream()
                         .flatMap(page -> page.objects().stream())
@@ -63,7 +68,8 @@ final class ShardedObjectStore extends RoutingObjectStore {
 
     @Override
     public void deletePrefix(String directoryUri) throws IOException {
-        ParallelTransfers.transferAll(shards, shard -> shard.deletePrefix(directoryUri));
+        ParallelTransfers.transferAll(
+                selectShards(directoryUri), shard -> shard.deletePrefix(directoryUri));
     }
 
     @Override

@@ -130,6 +130,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+        return sendChecked(uri, () -> store.putFileIfAbsent(uri, file));
+    }
+
+    @Override
     public boolean copyObject(ObjectInfo source, String uri) throws IOException {
         return sendChecked(uri, () -> store.copyObject(source, uri));
     }

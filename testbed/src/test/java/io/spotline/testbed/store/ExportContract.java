@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -439,11 +438,10 @@ interface ExportContract extends AssembledFilesContract {
         return directory;
     }
 
-    @Test
-    @ExpectedToFail("A file over 4 MiB is uploaded unconditionally")
-    default void leavesALaterUploadUnchangedAfterAPause(@TempDir Path directory)
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5 << 20, (10 << 20) + 1})
+    default void leavesALaterUploadUnchangedAfterAPause(int length, @TempDir Path directory)
             throws IOException {
-        int length = 5 << 20;
         byte[] expected = StoreFixtures.generateBytes(length);
         Path firstOutput = createLocalOutput(directory.resolve("first"), 1, new byte[length]);
         Path laterOutput = createLocalOutput(directory.resolve("later"), 2, expected);
@@ -467,6 +465,43 @@ interface ExportContract extends AssembledFilesContract {
                 .isInstanceOf(OutputConflictException.class);
 
         assertThat(Arrays.mismatch(getStore().readBytes(partUri), expected)).isEqualTo(-1);
+    }
+
+    @Test
+    default void replacesADifferentFileInARepeatedUpload(@TempDir Path directory)
+            throws IOException {
+        byte[] expected = StoreFixtures.generateBytes(100);
+        createLocalOutput(directory, 1, expected);
+        String partUri = getBaseUri() + "copy/rows/part-00000";
+        DirectoryUploader.uploadDirectory(getStore(), directory, getBaseUri() + "copy", _ -> {});
+        getStore().putBytes(partUri, new byte[expected.length]);
+
+        DirectoryUploader.uploadDirectory(getStore(), directory, getBaseUri() + "copy", _ -> {});
+
+        assertThat(getStore().readBytes(partUri)).isEqualTo(expected);
+    }
+
+    @Test
+    default void uploadsEachLocalFileOnce(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("rows.txt"), "row");
+
+        assertThat(
+                        DirectoryUploader.uploadDirectory(
+                                getStore(), directory, getBaseUri() + "copy", _ -> {}))
+                .hasSize(1);
+    }
+
+    @Test
+    default void repeatsAnExportAfterAnUploadOfTheSameOutput(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "plain", directory);
+
+        DirectoryUploader.uploadDirectory(getStore(), directory, getBaseUri() + "plain", _ -> {});
+
+        assertThat(listPaths("plain")).contains(".spotline-export");
+        assertThat(exportOutput("out", "plain").copiedFileCount()).isZero();
     }
 
     private ObjectStore createStoreProxy(InvocationHandler handler) {
