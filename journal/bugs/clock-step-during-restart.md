@@ -5,14 +5,19 @@
 - **Found by:** a developer (a model), as a cost of the wall time that advances in a store outage.
 - **Symptom:** After a store outage and `recover` on a clock that was behind, a wall time fell from 5.3 s to 0.03 s.
 - **Cause:** The new group knew only the last logged time and its own clock.
-- **Fix:** A leader that restores unfinished jobs from the decision log measures the time since their records by the entries' modification times. It advances its clock if that lags by 1 s to a day.
+- **First fix, since replaced by the one below:** A leader that restores unfinished jobs from the decision log measures the time since their records by the entries' modification times. It advances its clock if that lags by 1 s to a day.
 - **Cost:** About ten store requests in such a takeover. On S3, the result is exact only to 1 s.
 - **Test:** `ClockSkewTest.keepsWallTimeOfAStoreOutageAfterRecoveryOnAClockThatIsBehind`
 
-## Ahead (open)
+## Ahead (fixed)
 
 - **Found by:** the promise checker (seed 15503), once it stepped clocks in runs with retention.
 - **Symptom:** Two of three coordinators restarted with clocks 600 s ahead, and one of them led. Wall times grew by 600 s. Earlier retained data would expire that much sooner.
 - **Cause:** A restarted member measures its downtime by its system clock, and had no leader from which to correct it.
-- **Not tried:** The store's clock gives only a lower bound, because an entry can wait for the store. A new leader could ask the members that stayed up for their estimate. If none did, a step cannot be told from downtime.
-- **Test:** `ClockSkewTest.ignoresAForwardClockStepDuringARestart`
+- **Options:** The modification times of old entries give only a lower bound, because an entry can wait for the store, and a copy of the store changes them.
+  Asking the members that stayed up fails if none did.
+- **Fix:** Each leader measures its offset from the store's clock with its first log write, as an interval, and logs it. A new leader whose estimate still depends on its system clock
+  moves back by as much as its own interval lies ahead, if that exceeds 1 s. Only a recovered group moves forward, because a forward step of the store's clock would otherwise expire retained data.
+- **Cost:** One HEAD request per takeover, and a field in the decision log. If the store's clock steps back, a restart's downtime is omitted up to that step.
+- **No fix possible:** If the store shares the stepped clock, as on one machine, a step during a restart leaves the same evidence as downtime.
+- **Test:** `ClockSkewTest.ignoresAForwardClockStepDuringARestart`, which was an expected failure. The checker now excuses 2 s of excess wall time after a step, instead of the whole step, and seed 15503 passes.

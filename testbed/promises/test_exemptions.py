@@ -58,12 +58,13 @@ class ExemptionTest(HistoryTestCase):
         self.assert_no_violation("stalls", replace(partition, value=4))
 
     def test_excuses_wall_time_only_after_a_start_on_a_stepped_clock(self) -> None:
-        self.final_report["wall_seconds"] = 30
+        self.final_report["wall_seconds"] = 10.5
         self.events.append(Fault("clock_step", 11, ["coordinator0-1"], 30))
-        self.assert_violation("accounting", "wall_seconds=30")
-        self.assert_no_violation(
-            "accounting", ProcessEvent("coordinator0-2", "start", 12)
-        )
+        self.assert_violation("accounting", "wall_seconds=10.5")
+        start = ProcessEvent("coordinator0-2", "start", 12)
+        self.assert_no_violation("accounting", start)
+        self.final_report["wall_seconds"] = 30
+        self.assert_violation("accounting", "wall_seconds=30", start)
 
     def test_excuses_a_lost_worker_only_for_its_overlap_with_the_job(self) -> None:
         self.final_report["compute_seconds"] = 20

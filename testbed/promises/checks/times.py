@@ -17,6 +17,8 @@ from promises.reference import compute_row_delay_seconds
 # The leader replicates each job's accounting at this interval.
 ACCOUNTING_INTERVAL_SECONDS = 1
 ROUNDING_SECONDS = 1e-6
+# The resolution of the store's clock, and the latency of the two writes that read it.
+STORE_CLOCK_ERROR_SECONDS = 2
 # The leader counts an attempt as running until its result arrives.
 RESULT_DELAY_SECONDS = 0.25
 # The mean slot time of a task of the kind long_tasks outside its probe.
@@ -220,8 +222,11 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
         state = job.get_final_state()
         if state not in TERMINAL_STATES:
             continue
-        tolerance = WALL_TIME_TOLERANCE_SECONDS + timeline.get_max_clock_error(
-            job.get_first_reply_time(state)
+        clock_error = timeline.get_max_clock_error(job.get_first_reply_time(state))
+        tolerance = WALL_TIME_TOLERANCE_SECONDS + clock_error
+        # A backward step hides downtime, but the store's clock corrects a forward step.
+        upper_tolerance = WALL_TIME_TOLERANCE_SECONDS + min(
+            clock_error, STORE_CLOCK_ERROR_SECONDS
         )
         max_wall_seconds = job.get_first_reply_time(state) - job.submission.time
         # The tasks of a cancelled or failed job can outlast it.
@@ -251,7 +256,7 @@ def check_accounting(timeline: Timeline) -> Iterator[str]:
             wall_seconds <= 0
             or not min_wall_seconds - tolerance
             <= wall_seconds
-            <= max_wall_seconds + tolerance
+            <= max_wall_seconds + upper_tolerance
         ):
             yield f"{job}: wall_seconds={wall_seconds}, expected {min_wall_seconds:.2f} to {max_wall_seconds:.2f}"
         min_compute_seconds = len(accounted_tasks) * job.submission.delay_millis / 1000

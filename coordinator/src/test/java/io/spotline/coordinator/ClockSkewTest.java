@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall times across leaders whose system clocks differ. */
 class ClockSkewTest {
@@ -25,13 +24,7 @@ class ClockSkewTest {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.startAllMembers();
             String jobId = group.submitJob("output");
-            group.stopMember(0);
-            if (isRecovered) {
-                group.wipeMember(0);
-                Coordinator.recoverGroup(group.getStoreUri());
-            }
-            group.clockOffsetsByIndex.put(0, Duration.ofHours(-1));
-            group.startAllMembers();
+            restartOnSteppedClock(group, isRecovered, Duration.ofHours(-1));
 
             assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
             assertThat(group.waitForJobEnd(jobId).getWallSeconds()).isPositive();
@@ -75,20 +68,32 @@ class ClockSkewTest {
                 .isBetween(wallSeconds, (System.nanoTime() - startNanos) / 1e9 + 1);
     }
 
-    @Test
-    @ExpectedToFail("A restarted coordinator takes a forward step of its clock for downtime.")
-    void ignoresAForwardClockStepDuringARestart() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresAForwardClockStepDuringARestart(boolean isRecovered) throws Exception {
         try (TestGroup group = new TestGroup(directory, 1)) {
+            long startNanos = System.nanoTime();
             group.startAllMembers();
             String jobId = group.submitJob("output");
-            group.stopMember(0);
-
-            group.clockOffsetsByIndex.put(0, Duration.ofHours(1));
-            group.startAllMembers();
+            restartOnSteppedClock(group, isRecovered, Duration.ofHours(1));
 
             assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
-            assertThat(group.waitForJobEnd(jobId).getWallSeconds()).isLessThan(1800);
+            // The error is at most the duration of two log writes.
+            assertThat(group.waitForJobEnd(jobId).getWallSeconds())
+                    .isPositive()
+                    .isLessThan(2 * (System.nanoTime() - startNanos) / 1e9);
         }
+    }
+
+    private static void restartOnSteppedClock(TestGroup group, boolean isRecovered, Duration step)
+            throws Exception {
+        group.stopMember(0);
+        if (isRecovered) {
+            group.wipeMember(0);
+            Coordinator.recoverGroup(group.getStoreUri());
+        }
+        group.clockOffsetsByIndex.put(0, step);
+        group.startAllMembers();
     }
 
     @Test

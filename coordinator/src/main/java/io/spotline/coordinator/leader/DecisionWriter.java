@@ -5,6 +5,7 @@ import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.UnusableStateException;
+import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
@@ -59,10 +60,11 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
     }
 
     /**
-     * Completes the log and returns the leader epoch. The epoch is in the log before any worker
-     * sees it, so it increases across recoveries too. Waits out an outage of the store.
+     * Completes the log, sets {@code clock} and returns the leader epoch. The epoch is in the log
+     * before any worker sees it, so it increases across recoveries too. Waits out an outage of the
+     * store.
      */
-    long startTenure() throws IOException, InterruptedException {
+    long startTenure(LeaderClock clock) throws IOException, InterruptedException {
         TenureStart.Builder start = TenureStart.newBuilder().setTenureId(tenureId);
         NumberedEntry last = retryRequest(() -> readLog(start));
         if (last.entry().getGroupEpoch() > member.getGroup().getGroupEpoch()) {
@@ -74,13 +76,20 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         }
         appender.commitTenureStart(start.setLeaderEpoch(leaderEpoch).build());
         lastEntry = last;
-        appendEntry();
-        if (start.hasRestoredState() && state.getJobs().stream().anyMatch(job -> !job.isEnded())) {
-            long estimatedMicros = context.clusterClock().estimateLeaderMicros();
-            long loggedMicros =
-                    retryRequest(() -> log.estimateLeaderMicros(lastEntry, state::isJobUnfinished));
-            context.clusterClock().correctLag(loggedMicros - estimatedMicros);
+        long requestNanos = appendEntry();
+        long replyNanos = System.nanoTime();
+        StoreClockReading reading =
+                new StoreClockReading(
+                        requestNanos, replyNanos, retryRequest(() -> log.readWriteTime(lastEntry)));
+        if (last.entry().hasLeaderClockOffset()) {
+            ClusterClock clusterClock = context.clusterClock();
+            clusterClock.correctOffset(
+                    reading.measureOffset(clusterClock::estimateLeaderMicros),
+                    last.entry().getLeaderClockOffset(),
+                    start.hasRestoredState());
         }
+        clock.continuePreviousClock(state);
+        lastEntry = lastEntry.replaceClockOffset(reading.measureOffset(clock::getNowMicros));
         return leaderEpoch;
     }
 
@@ -114,7 +123,8 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         }
     }
 
-    private void appendEntry() throws IOException, InterruptedException {
+    /** Returns the {@link System#nanoTime} before the first request. */
+    private long appendEntry() throws IOException, InterruptedException {
         // Collected first, so that the entry contains these records or later ones.
         Map<Long, JobReport> accountingByJobId = collectAccounting();
         NumberedEntry next =
@@ -124,6 +134,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
             throw Futures.createTenureEndedException();
         }
         attemptedNumber = next.number();
+        long requestNanos = System.nanoTime();
         if (!retryRequest(() -> log.appendEntry(next))) {
             throw new FencedException(next.number());
         }
@@ -131,6 +142,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         loggedAccountingByJobId = accountingByJobId;
         loggedSequence = position.getSequence();
         appender.setDecisionNumberHint(next.number());
+        return requestNanos;
     }
 
     private Map<Long, JobReport> collectAccounting() {

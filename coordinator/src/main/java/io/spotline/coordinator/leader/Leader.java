@@ -104,9 +104,7 @@ final class Leader {
     }
 
     private void runDecisionWriter() throws IOException, InterruptedException {
-        long leaderEpoch = decisions.startTenure();
-        // The start of a tenure may have restored records from the decision log.
-        clock.continuePreviousClock(getState());
+        long leaderEpoch = decisions.startTenure(clock);
         SchedulerConfig config =
                 new SchedulerConfig(
                         leaderEpoch,

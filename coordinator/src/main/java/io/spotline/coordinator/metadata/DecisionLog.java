@@ -1,16 +1,11 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.protocol.message.ClockOffset;
 import io.spotline.protocol.message.DecisionEntry;
-import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StateImage;
-import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.ObjectStore;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 
 /**
  * The numbered log in the object store. Numbers are consecutive from 1, and each is claimed by a
@@ -29,13 +24,16 @@ public final class DecisionLog {
 
     private static final long MIN_DELTA_BYTES = 1 << 20;
 
-    /** An entry can have waited for the store, so the time of one alone can be far too early. */
-    private static final int TIMED_ENTRY_COUNT = 2;
-
     /** An entry and its number. */
     public record NumberedEntry(long number, DecisionEntry entry) {
         public StateImage getChanges() {
             return entry.getChanges();
+        }
+
+        /** Returns a copy from which the following entries inherit {@code offset}. */
+        public NumberedEntry replaceClockOffset(ClockOffset offset) {
+            return new NumberedEntry(
+                    number, entry.toBuilder().setLeaderClockOffset(offset).build());
         }
     }
 
@@ -120,42 +118,9 @@ public final class DecisionLog {
         return state.createImage(0);
     }
 
-    /**
-     * Returns the time of earlier leaders at the write of {@code last}, or 0. The store's clock
-     * measures the time since the latest logged records of the jobs that {@code isTimedJob}
-     * accepts.
-     */
-    public long estimateLeaderMicros(NumberedEntry last, LongPredicate isTimedJob)
-            throws IOException {
-        Instant lastTime = store.readModificationTime(layout.getDecisionUri(last.number()));
-        long firstNumber = 1;
-        long leaderMicros = 0;
-        int entryCount = 0;
-        for (long number = last.number() - 1;
-                number >= firstNumber && entryCount < TIMED_ENTRY_COUNT;
-                number--) {
-            NumberedEntry entry = readEntry(number);
-            // An operator may have deleted the entries that no replay needs.
-            firstNumber = entry.entry().getFullEntryNumber();
-            OptionalLong recordMicros =
-                    entry.getChanges().getRecordsList().stream()
-                            .map(StateRecord::getRecord)
-                            .filter(record -> isTimedJob.test(record.getJobId()))
-                            .mapToLong(MetadataRecord::getTimeMicros)
-                            .max();
-            if (recordMicros.isPresent()) {
-                entryCount++;
-                Duration age =
-                        Duration.between(
-                                store.readModificationTime(layout.getDecisionUri(number)),
-                                lastTime);
-                leaderMicros =
-                        Math.max(
-                                leaderMicros,
-                                recordMicros.getAsLong() + TimeUnit.MICROSECONDS.convert(age));
-            }
-        }
-        return leaderMicros;
+    /** Returns the store's time at the write of {@code entry}. */
+    public Instant readWriteTime(NumberedEntry entry) throws IOException {
+        return store.readModificationTime(layout.getDecisionUri(entry.number()));
     }
 
     /**

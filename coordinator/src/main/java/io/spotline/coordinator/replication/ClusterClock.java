@@ -3,13 +3,13 @@ package io.spotline.coordinator.replication;
 import com.google.protobuf.Int64Value;
 import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.coordinator.metadata.UnusableStateException;
+import io.spotline.protocol.message.ClockOffset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +31,7 @@ public final class ClusterClock {
     private static final long MAX_DELAY_VARIATION_MICROS = 100_000;
 
     /** The resolution of modification times on S3. */
-    private static final long MIN_LAG_MICROS = 1_000_000;
-
-    /** A longer lag results from a copy of the store that has changed its modification times. */
-    private static final long MAX_LAG_MICROS = TimeUnit.DAYS.toMicros(1);
+    private static final long STORE_RESOLUTION_MICROS = 1_000_000;
 
     /** {@code originMicros} is {@code timeMicros} minus the monotonic clock at the arrival. */
     private record Entry(long timeMicros, long originMicros) {}
@@ -52,6 +49,8 @@ public final class ClusterClock {
 
     /** The lower bound on {@link #originMicros} from the disk, until the first calibration. */
     private long replayedOriginMicros = Long.MIN_VALUE;
+
+    private boolean isCalibrated;
 
     public ClusterClock(InstantSource systemClock, DataDirectory dataDirectory) throws IOException {
         this(systemClock, () -> System.nanoTime() / 1000, dataDirectory);
@@ -89,6 +88,7 @@ public final class ClusterClock {
         } else if (timeMicros - referenceEntry.timeMicros() >= CALIBRATION_INTERVAL_MICROS) {
             originMicros = Math.max(referenceEntry.originMicros(), entry.originMicros());
             replayedOriginMicros = Long.MIN_VALUE;
+            isCalibrated = true;
             referenceEntry = entry;
         }
     }
@@ -99,11 +99,20 @@ public final class ClusterClock {
     }
 
     /**
-     * Advances the estimate by the {@code lagMicros} that the store's clock shows. A member of a
-     * recovered group may never have seen the previous leader's clock.
+     * Corrects an estimate that still depends on the system clock, so that its {@code actual}
+     * offset from the store's clock becomes the previous leader's {@code expected} one.
+     *
+     * <p>The store's clock can step too, and an advance expires retained data. So the estimate
+     * advances only if {@code isRecovered}, when this member may never have seen the previous
+     * leader's clock.
      */
-    public synchronized void correctLag(long lagMicros) {
-        if (lagMicros > MIN_LAG_MICROS && lagMicros < MAX_LAG_MICROS) {
+    public synchronized void correctOffset(
+            ClockOffset actual, ClockOffset expected, boolean isRecovered) {
+        long leadMicros = actual.getMinMicros() - expected.getMaxMicros();
+        long lagMicros = expected.getMinMicros() - actual.getMaxMicros();
+        if (leadMicros > STORE_RESOLUTION_MICROS && !isCalibrated) {
+            originMicros -= leadMicros;
+        } else if (lagMicros > STORE_RESOLUTION_MICROS && isRecovered) {
             originMicros = Math.max(originMicros, replayedOriginMicros) + lagMicros;
         }
     }
