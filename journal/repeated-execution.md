@@ -51,7 +51,7 @@ An undivided task never encodes the records at its cut, so pieces must not chang
 | Unpaired surrogates, null records, records above 64 MiB | Undivided, as before. |
 | `-0.0`, null components | Already exact. |
 | A list that job code can cast to a type that `ArrayList` lacks | Detected while the piece is written; the stage runs undivided. |
-| Identity (`==`) | Not preserved. |
+| Identity (`==`) | [Preserved in no task](bugs/record-identity-behind-cut.md). |
 
 ## Emitters
 

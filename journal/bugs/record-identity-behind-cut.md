@@ -1,13 +1,14 @@
-# A function that compares records with `==` gives another result in a divided task
+# A function that compares records by reference gives another result in a divided task
 
-- Found by: a review (by a model) of the journal.
-- Symptom: `row == sentinel` was true for the head's records, and false for those of pieces.
-- Cause: A piece is decoded to new objects, possibly in another JVM.
-- Fix: The client searches the job's own code behind each cut for `IdentityHashMap` and for reference comparisons, except those of enums and
-  classes and the fast path of `equals`. The leader does not divide such a stage into pieces. Runs are unaffected.
-- Second fix: An independent tester (a model) found that a captured `IdentityHashMap` was missed, that the leader first divided the task and then
-  restarted it, and that some enum comparisons counted. Captured values, both operands and the scopes of variables are examined now.
-- Cost: Those stages run undivided, also if the comparison is harmless.
-- Limit: A comparison inside the JDK or a library, such as `equals` of an array, is not found. The determinism rules forbid it.
-  `PieceCodecTest.keepsTheIdentityOfARecordThatALibraryCompares` shows the wrong output, and is expected to fail.
-- Test: `PieceCodecTest.keepsTheIdentityOfARecord`, `dividesAFunctionThatComparesEnums`, `TaskDivisionTest.requestsNoSplitOfAStageThatComparesReferences`
+- Found by: a review (by a model) of the journal. An independent tester (a model) found cases that the first fix missed.
+- Symptom: `row == sentinel` was true for the head's records, and false for those of pieces. So was `equals` of a record with an array.
+- Cause: A piece is decoded to new objects, possibly in another JVM, while the head passed on the originals.
+- First fix, removed: A search of the job's bytecode for reference comparisons, which forbade the division. It could not see into the JDK or a library.
+- Fix: `CutOperator` passes a deep copy of every record across the cut: in heads, for pieces, in undivided tasks and in `LocalRunner`. Which references
+  of a copy are equal depends only on its content. A record without an equivalent copy passes unchanged, and makes the stage indivisible as before.
+  Tasks that end in runs have no pieces, and copy nothing.
+- Options: Encoding and decoding each record would also copy the bytes of strings. No encoding can preserve the identity of a captured object.
+- Cost: `row == sentinel` is always false behind the cut; the determinism rules have always forbidden it. A large array that many records share is copied
+  for each. Median compute time of 3 runs on 4 cores of a loaded machine: `AggregationJob` with 30 million rows 18.8 s before and 21.7 s after,
+  the `small` nightly pipeline 39.0 s and 36.0 s. Runs of one build differed by up to 36%.
+- Tests: `PieceCodecTest.comparesReferencesAsAnUndividedTaskDoes` and `deduplicatesRecordsWithArraysAsAnUndividedTaskDoes`.

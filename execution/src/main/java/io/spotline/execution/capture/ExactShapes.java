@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -83,10 +82,7 @@ final class ExactShapes implements ShapeReader {
         return shapesByType.computeIfAbsent(type, this::createShape);
     }
 
-    /**
-     * Includes library classes, {@link IdentityHashMap}, and {@link Pipeline} for the object that
-     * has all arguments.
-     */
+    /** Includes library classes, and {@link Pipeline} for the object that has all arguments. */
     @Override
     public Set<Class<?>> findOwnTypes(Object value, Shape shape) {
         return value instanceof Class<?> type ? findJarTypes(type) : shape.ownTypes();
@@ -136,7 +132,7 @@ final class ExactShapes implements ShapeReader {
     }
 
     private Shape createShape(Class<?> type) {
-        Set<Class<?>> jarTypes = type == IdentityHashMap.class ? Set.of(type) : findJarTypes(type);
+        Set<Class<?>> jarTypes = findJarTypes(type);
         long typeDigest =
                 Lambdas.isLambda(type)
                         ? digestLambda.applyAsLong(type)

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,7 +39,6 @@ public final class OperatorIdentifier {
     private final TimeZone defaultZone = TimeZone.getDefault();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
-    private final Map<MemberName, Boolean> comparisonsByMethod = new HashMap<>();
     private @Nullable Code pluginCode;
 
     /** {@code operators} are all those of the job, whose {@code define} has returned. */
@@ -60,17 +58,6 @@ public final class OperatorIdentifier {
 
     public OperatorIdentity identifyOperator(OperatorFunctions operator) {
         Closure closure = new Closure(Scope.TASK, operator, _ -> true);
-        boolean comparesReferences =
-                closure.types.contains(IdentityHashMap.class)
-                        || closure.methods.stream()
-                                .anyMatch(
-                                        method ->
-                                                comparisonsByMethod.computeIfAbsent(
-                                                        method,
-                                                        _ ->
-                                                                ReferenceComparisons
-                                                                        .comparesReferences(
-                                                                                classes, method)));
         long jarDigest = 0;
         boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {
@@ -95,8 +82,7 @@ public final class OperatorIdentifier {
                 closure.valueDigest,
                 jarDigest,
                 closure.isUnknown,
-                usesLibrary || closure.types.contains(Pipeline.class),
-                comparesReferences);
+                usesLibrary || closure.types.contains(Pipeline.class));
     }
 
     /**
@@ -146,7 +132,6 @@ public final class OperatorIdentifier {
         final Set<Class<?>> types = new HashSet<>();
         final Set<Field> fields = new HashSet<>();
         final Set<String> usedClassNames = new HashSet<>();
-        final Set<MemberName> methods = new HashSet<>();
         final Scope scope;
         final Predicate<Field> isUsed;
         Reach reach = Reach.OWN_CODE;
@@ -177,7 +162,6 @@ public final class OperatorIdentifier {
 
         void addCode(Code code) {
             codeDigest += code.digest();
-            methods.addAll(code.methods());
             reach = reach.includeReach(code.reach());
             usedClassNames.addAll(code.usedClassNames());
             for (MemberName name : code.staticFields()) {

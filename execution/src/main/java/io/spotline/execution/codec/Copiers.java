@@ -8,6 +8,8 @@ import java.lang.reflect.UndeclaredThrowableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -51,7 +53,7 @@ public final class Copiers {
     }
 
     /** Returns a handle from Object to Object for the mutable {@code dataType}. */
-    private static MethodHandle createHandle(DataType dataType) {
+    static MethodHandle createHandle(DataType dataType) {
         try {
             MethodHandles.Lookup lookup = MethodHandles.lookup();
             MethodHandle copy =
@@ -65,31 +67,52 @@ public final class Copiers {
                                                 "copyList",
                                                 methodType(List.class, List.class))
                                         .bindTo(new ListCopier(createCopier(element)));
-                        case DataType.Composite record -> createRecordHandle(record);
+                        case DataType.Composite record ->
+                                createRecordHandle(
+                                        record,
+                                        component -> isMutable(component.type()),
+                                        Copiers::createHandle);
                         default ->
                                 throw new IllegalArgumentException(
                                         "dataType=" + dataType + " is immutable");
                     };
-            return MethodHandles.guardWithTest(
-                    lookup.findStatic(
-                            Objects.class, "isNull", methodType(boolean.class, Object.class)),
-                    MethodHandles.identity(Object.class),
-                    copy.asType(copy.type().erase()));
+            return passNull(copy);
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("Cannot copy " + dataType.describeType(), exception);
         }
     }
 
-    private static MethodHandle createRecordHandle(DataType.Composite record) {
+    /**
+     * Returns a handle from Object to Object that applies {@code copy} unless the value is null.
+     */
+    static MethodHandle passNull(MethodHandle copy) {
+        try {
+            return MethodHandles.guardWithTest(
+                    MethodHandles.lookup()
+                            .findStatic(
+                                    Objects.class,
+                                    "isNull",
+                                    methodType(boolean.class, Object.class)),
+                    MethodHandles.identity(Object.class),
+                    copy.asType(copy.type().erase()));
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("Objects.isNull", exception);
+        }
+    }
+
+    static MethodHandle createRecordHandle(
+            DataType.Composite record,
+            Predicate<DataType.Component> isCopied,
+            Function<DataType, MethodHandle> createCopy) {
         MethodHandle[] getters =
                 record.components().stream()
                         .map(
                                 component -> {
                                     MethodHandle getter =
                                             RecordCodecGenerator.findGetter(record, component);
-                                    return isMutable(component.type())
+                                    return isCopied.test(component)
                                             ? MethodHandles.filterReturnValue(
-                                                    getter, createHandle(component.type()))
+                                                    getter, createCopy.apply(component.type()))
                                             : getter;
                                 })
                         .toArray(MethodHandle[]::new);

@@ -4,25 +4,21 @@ import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.Copiers;
 import java.util.Arrays;
-import java.util.function.UnaryOperator;
 
 /**
- * Encodes the records of pieces. The operators behind the cut receive the records of an undivided
- * task without any encoding, so a decoded record must behave as its original does.
+ * Encodes the records of pieces. Refuses a record whose decoded form would not have the same copy
+ * at the {@link CutOperator}.
  */
 public final class PieceCodec<T> implements Codec<T> {
     private final Class<T> type;
     private final Codec<T> codec;
-    private final UnaryOperator<T> copier;
     private final ByteReader checkReader = new ByteReader();
     private final ByteWriter checkWriter = ByteWriter.createExactWriter();
 
     public PieceCodec(Class<T> type) {
         this.type = type;
         codec = Codecs.getCodec(type);
-        copier = Copiers.getCopier(type);
     }
 
     /**
@@ -54,9 +50,8 @@ public final class PieceCodec<T> implements Codec<T> {
         }
     }
 
-    /** The copy has modifiable lists, as the original may have had. */
     @Override
     public T decode(ByteReader reader) {
-        return copier.apply(codec.decode(reader));
+        return codec.decode(reader);
     }
 }

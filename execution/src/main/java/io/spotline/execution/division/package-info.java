@@ -6,6 +6,7 @@
  * attempt can run them on any range of positions. The <i>head</i> attempt starts at position 0 and
  * writes the task's output. Other attempts store the records that reach the cut as <i>pieces</i>.
  * After its own range, the head passes the pieces' records to the operators behind the cut, in
- * order. Those operators, such as a combiner, see exactly the records of an undivided run.
+ * order. Those operators, such as a combiner, see exactly the records of an undivided run, because
+ * every record crosses the cut as a copy.
  */
 package io.spotline.execution.division;

@@ -115,8 +115,7 @@ public final class PlannedJob implements LoadedJob {
                     } catch (IllegalArgumentException difference) {
                         throw new DefinitionMismatchException(difference);
                     }
-                    stageGraph.putAllReferenceComparingOperators(
-                            start.getGraph().getReferenceComparingOperatorsMap());
+
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
                 }
             }
@@ -177,9 +176,6 @@ public final class PlannedJob implements LoadedJob {
                                 context ->
                                         stage.runTask(
                                                 context,
-                                                stageGraph
-                                                        .getReferenceComparingOperatorsMap()
-                                                        .get(task.getKey().getStageIndex()),
                                                 digests == null
                                                         ? UnaryOperator.identity()
                                                         : digests::interceptOutput))

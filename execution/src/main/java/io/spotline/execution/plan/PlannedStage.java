@@ -1,6 +1,7 @@
 package io.spotline.execution.plan;
 
 import io.spotline.execution.RangeEnvironment;
+import io.spotline.execution.division.CutOperator;
 import io.spotline.execution.division.OrdinalGate;
 import io.spotline.execution.division.PieceCodec;
 import io.spotline.execution.division.PieceOutput;
@@ -44,29 +45,12 @@ record PlannedStage(
     }
 
     /**
-     * Returns whether the operator {@code name}, one of {@code content}, can receive the records of
-     * pieces.
-     */
-    boolean isBehindCut(String name) {
-        return division != null
-                && (name.equals(output.name())
-                        || !stage.getOperatorNamesList().contains(name)
-                        || operators.stream()
-                                .skip(division.cutIndex())
-                                .anyMatch(step -> step.name().equals(name)));
-    }
-
-    /**
      * Runs one attempt.
      *
-     * @param referenceComparingOperator the name of one behind the cut, if the stage has any
      * @param interceptOutput receives the consumer of each step's records, from the last operator's
      *     to the reader's, and returns the consumer to use
      */
-    void runTask(
-            TaskContext task,
-            @Nullable String referenceComparingOperator,
-            UnaryOperator<Operator<Object>> interceptOutput) {
+    void runTask(TaskContext task, UnaryOperator<Operator<Object>> interceptOutput) {
         RangeEnvironment range = task.getEnvironment().getRangeEnvironment();
         long runStep = task.getTask().getLayout().getRunStep();
         // A combiner's steps apply to an attempt that cannot be divided too.
@@ -84,19 +68,14 @@ record PlannedStage(
         Chain chain = new Chain(task, interceptOutput, gate);
         chain.runSteps(
                 () -> {
-                    if (range == null || division == null) {
+                    if (division != null && runStep == 0) {
+                        runWithCut(chain, range, division);
+                    } else if (division != null && range != null) {
+                        writeRuns(chain, range);
+                    } else {
                         chain.addOutput();
                         chain.addOperators(0, operators.size());
                         chain.readRecords();
-                    } else if (runStep > 0) {
-                        writeRuns(chain, range);
-                    } else if (referenceComparingOperator != null
-                            && !Positions.isHead(task.getTask())) {
-                        throw task.recordIndivisibility(
-                                "the operator \"%s\" compares references, and a piece holds copies of its records"
-                                        .formatted(referenceComparingOperator));
-                    } else {
-                        runRange(chain, range, division);
                     }
                     chain.finishOperators(0);
                 });
@@ -114,13 +93,15 @@ record PlannedStage(
     }
 
     @SuppressWarnings("unchecked")
-    private void runRange(Chain chain, RangeEnvironment range, DivisionPlan plan) {
+    private void runWithCut(Chain chain, @Nullable RangeEnvironment range, DivisionPlan plan) {
         TaskContext task = chain.task;
         Class<Object> cutType = (Class<Object>) plan.cutType();
         boolean isHead = Positions.isHead(task.getTask());
-        if (isHead) {
+        if (range == null || isHead) {
             chain.addOutput();
             chain.addOperators(plan.cutIndex(), operators.size());
+            chain.addLink(
+                    chain.currentName, new CutOperator<>(cutType, chain.links.getFirst().operator));
         } else {
             chain.addLink(output.name(), new PieceOutput<>(task, range, cutType));
         }
@@ -128,6 +109,9 @@ record PlannedStage(
         chain.addOperators(0, plan.cutIndex());
         chain.readRecords();
         chain.finishOperators(laterCount);
+        if (range == null) {
+            return;
+        }
         long endPosition = task.closeRange(range.getGate());
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();

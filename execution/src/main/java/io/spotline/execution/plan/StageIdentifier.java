@@ -18,8 +18,8 @@ final class StageIdentifier {
     private final Map<Object, Object> initialProperties = Map.copyOf(System.getProperties());
 
     /**
-     * Adds the identities to {@code graph}, and the operators that compare references. Call right
-     * after {@code Job.define}, on an instance that was created before it.
+     * Adds the identities to {@code graph}. Call right after {@code Job.define}, on an instance
+     * that was created before it.
      */
     void identifyStages(Class<?> jobClass, List<PlannedStage> stages, StageGraph.Builder graph) {
         String settings = describeJvmSettings();
@@ -48,11 +48,7 @@ final class StageIdentifier {
                 jarHash.putLong(operatorIdentity.jarDigest());
                 codeHash.putLong(operatorIdentity.codeDigest());
                 valueHash.putLong(operatorIdentity.valueDigest());
-                if (operatorIdentity.comparesReferences()
-                        && stage.isBehindCut(operator.operatorName())) {
-                    graph.putReferenceComparingOperators(
-                            graph.getStageIdentitiesCount(), operator.operatorName());
-                }
+
                 if (operatorIdentity.isUnknown()) {
                     identity.setUnknownOperatorName(operator.operatorName());
                 }

@@ -3,34 +3,63 @@ package io.spotline.execution.division;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.PartitionProcessor;
-import io.spotline.execution.JobJars;
+import io.spotline.api.Pipeline;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
 import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.protocol.message.FailureKind;
-import java.nio.file.Path;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
     private static final int ROW_COUNT = 1000;
+    private static final Row SENTINEL =
+            new Row(
+                    "text",
+                    1000L,
+                    0.5,
+                    new BigDecimal("1.50"),
+                    LocalDate.EPOCH,
+                    Instant.ofEpochSecond(1),
+                    DayOfWeek.MONDAY,
+                    new byte[] {1},
+                    new Tags(List.of("a")));
+
+    record Row(
+            String text,
+            Long count,
+            Double score,
+            BigDecimal price,
+            LocalDate date,
+            Instant time,
+            DayOfWeek day,
+            byte[] bases,
+            Tags tags) {}
 
     record Floats(double number, float single, double[] numbers, List<Float> singles) {}
 
@@ -113,33 +142,79 @@ class PieceCodecTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"operator", "map", "captured"})
-    void keepsTheIdentityOfARecord(String comparison, @TempDir Path directory) throws Exception {
-        try (LoadedJob job = loadIdentityJob(comparison, directory)) {
-            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("rows"))
-                    .containsOnly("true");
-            assertIndivisible(() -> runDivided(job), "compares references");
+    @MethodSource("listReferenceComparisons")
+    void comparesReferencesAsAnUndividedTaskDoes(Predicate<Row> comparison) throws Exception {
+        assertEqualOutput(
+                createJob(Row.class, _ -> SENTINEL, row -> row.text() + comparison.test(row)));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    static Stream<Predicate<Row>> listReferenceComparisons() {
+        Stream<Function<Row, Object>> getters =
+                Stream.of(
+                        row -> row,
+                        Row::text,
+                        Row::count,
+                        Row::score,
+                        Row::price,
+                        Row::date,
+                        Row::time,
+                        Row::day,
+                        Row::bases,
+                        Row::tags,
+                        row -> row.tags().names(),
+                        row -> row.tags().names().getFirst());
+        return Stream.concat(
+                Stream.of(
+                        row -> row == SENTINEL,
+                        SENTINEL::equals,
+                        row -> row.tags().names() instanceof ArrayList),
+                getters.map(
+                        getter ->
+                                row ->
+                                        new AtomicReference<>(getter.apply(SENTINEL))
+                                                .compareAndSet(getter.apply(row), row)));
+    }
+
+    @Test
+    void deduplicatesRecordsWithArraysAsAnUndividedTaskDoes() throws Exception {
+        assertEqualOutput(
+                pipeline ->
+                        createRows(pipeline, Row.class, _ -> SENTINEL)
+                                .mapPartitions(
+                                        Integer.class,
+                                        _ -> {
+                                            Set<Row> rows = new HashSet<>();
+                                            return (PartitionProcessor<Row, Integer>)
+                                                    (row, output) -> {
+                                                        rows.add(row);
+                                                        output.emit(rows.size());
+                                                    };
+                                        })
+                                .writeText("rows", Object::toString));
+    }
+
+    @Test
+    void undividedTaskKeepsARecordThatCopyingWouldChange() throws Exception {
+        assertThat(runUndivided(createJob(Offset.class, _ -> new Offset(5), Offset::toString)))
+                .containsOnly("Offset[value=4]");
+        assertThat(
+                        runUndivided(
+                                createJob(
+                                        Tags.class,
+                                        _ -> new Tags(new CopyOnWriteArrayList<>()),
+                                        row -> row.names.getClass().getSimpleName())))
+                .containsOnly("CopyOnWriteArrayList");
+    }
+
+    private static void assertEqualOutput(Job job) throws Exception {
+        assertThat(runDivided(job)).hasSize(ROW_COUNT).isEqualTo(runUndivided(job));
+    }
+
+    private static List<String> runUndivided(Job job) throws Exception {
+        try (LoadedJob loaded = JobLoader.loadJob(job, Map.of())) {
+            return TestJobs.runJob(loaded, TestJobs.LARGE_BUDGET).getLines("rows");
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only the job's own bytecode is searched for reference comparisons",
-            withExceptions = AssertionError.class)
-    void keepsTheIdentityOfARecordThatALibraryCompares(@TempDir Path directory) throws Exception {
-        assertThat(runDivided(loadIdentityJob("library", directory))).containsOnly("true");
-    }
-
-    @Test
-    void dividesAFunctionThatComparesEnums(@TempDir Path directory) throws Exception {
-        assertThat(runDivided(loadIdentityJob("enum", directory))).containsOnly("true");
-    }
-
-    private static LoadedJob loadIdentityJob(String comparison, Path directory) throws Exception {
-        Path jar = JobJars.createJar(directory, IdentityJob.class);
-        return JobLoader.loadSubmittedJob(
-                jar,
-                JobJars.createJobStart(jar, IdentityJob.class, Map.of("comparison", comparison)));
     }
 
     @Test
@@ -157,25 +232,25 @@ class PieceCodecTest {
 
     private static <T> Job createJob(
             Class<T> type, LongFunction<T> createRow, Function<T, String> formatRow) {
-        return pipeline ->
-                pipeline.range(1)
-                        .mapPartitions(
-                                Long.class,
-                                _ ->
-                                        (PartitionProcessor<Long, Long>)
-                                                (_, output) ->
-                                                        LongStream.range(0, ROW_COUNT)
-                                                                .forEach(output::emit))
-                        .map(type, createRow::apply)
-                        .writeText("rows", formatRow);
+        return pipeline -> createRows(pipeline, type, createRow).writeText("rows", formatRow);
+    }
+
+    private static <T> Dataset<T> createRows(
+            Pipeline pipeline, Class<T> type, LongFunction<T> createRow) {
+        return pipeline.range(1)
+                .mapPartitions(
+                        Long.class,
+                        _ ->
+                                (PartitionProcessor<Long, Long>)
+                                        (_, output) ->
+                                                LongStream.range(0, ROW_COUNT)
+                                                        .forEach(output::emit))
+                .map(type, createRow::apply);
     }
 
     private static List<String> runDivided(Job job) throws Exception {
-        return runDivided(JobLoader.loadJob(job, Map.of()));
-    }
-
-    private static List<String> runDivided(LoadedJob job) throws Exception {
-        try (RandomlyDividedJob divided = new RandomlyDividedJob(job, 1)) {
+        try (RandomlyDividedJob divided =
+                new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
             List<String> lines = TestJobs.runJob(divided, TestJobs.LARGE_BUDGET).getLines("rows");
             assertThat(divided.getPieceCount()).isPositive();
             return lines;

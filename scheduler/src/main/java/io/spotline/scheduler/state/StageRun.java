@@ -273,8 +273,6 @@ public final class StageRun {
     public boolean isDivisible() {
         return plan.getDivision() != DivisionKind.DIVISION_KIND_NONE
                 && !isDivisionForbidden
-                && (layout.getRunStep() > 0
-                        || !job.submission.getGraph().containsReferenceComparingOperators(index))
                 && !job.submission.getDefinition().getVerifyDeterminism();
     }
 

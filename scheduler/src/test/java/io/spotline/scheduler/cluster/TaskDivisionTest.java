@@ -212,17 +212,6 @@ class TaskDivisionTest {
     }
 
     @Test
-    void requestsNoSplitOfAStageThatComparesReferences() {
-        ScriptedCluster comparingCluster = new ScriptedCluster();
-        comparingCluster.graphEditor = graph -> graph.putReferenceComparingOperators(0, "keyBy");
-
-        Lease lease = startLongTask(comparingCluster);
-
-        assertThat(comparingCluster.splitRequests).isEmpty();
-        assertThat(comparingCluster.leases).contains(lease);
-    }
-
-    @Test
     void runsAnIndivisibleTaskAsOneAttempt() {
         cluster.failTask(helper, FailureKind.FAILURE_KIND_INDIVISIBLE, "no encoding");
 
