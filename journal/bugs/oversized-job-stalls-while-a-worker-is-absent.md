@@ -12,4 +12,4 @@ Found by the maintainers, as a cost of the [rule for failing a job](revocations-
 - **Two bugs of that fix,** found by an independent tester (a model) of faults, failed valid jobs: a self-join's input counted twice, and a new leader did not know a lost worker's large disk.
   Each input now counts once, and the largest disk budget is replicated.
 - **Tests** in `FailureRuleTest`: `failsDespiteAbsentWorkersOnlyIfTheirDisksWouldNotSuffice`, `countsTheInputOfASelfJoinOnce`, `remembersTheDiskOfALostLargeWorkerUnderANewLeader`.
-  `failsJobWhoseStagesTogetherExceedTheDisksDespiteAnAbsentWorker` is expected to fail.
+  Stages that are too large only together [were added later](full-disks-block-stages-that-fit-in-turn.md).

@@ -6,4 +6,4 @@ Found by an independent tester (a model) of the core. Two inputs of a join had b
 - **Fix:** where full disks would fail a job with a pending rebuild, `DiskArbiter` evicts every stage that was completed later than the earliest such rebuild.
   Those stages then run, or are restored, in the order of their first completion, in which they have fitted before.
 - **Cost:** the job first stalls for the workers' startup time, and for as long as a worker that was lost during it is unreplaced. Later stages without a checkpoint are computed again.
-- **Test:** `RebuildSpaceTest.evictsALaterInputOfAJoinUntilTheEarlierOneIsRebuilt`. `evictsALaterInputOfAJoinDespiteAnAbsentWorker` is expected to fail.
+- **Test:** `RebuildSpaceTest.evictsALaterInputOfAJoinUntilTheEarlierOneIsRebuilt`. The wait for an unreplaced worker [was limited later](full-disks-block-stages-that-fit-in-turn.md).

@@ -37,3 +37,12 @@ Simulated wall seconds of that command with other seeds; `A` adds `--autoscale -
 
 On 48 real workers with 20 MB of disk each, a chain of 45 stages of 250 MB lost half of its workers and its leader at stage 15. It was stalled until the
 replacements started 240 s later, and completed with the right rows after 685 s (one run, on a loaded machine).
+
+## Checks with [added copies](recompute-cascade-with-one-copy.md)
+
+The same command at commit f99ff7c1, with ten new seeds. All nights complete. One run each; seed 3 took 9 minutes to simulate, and the others 2 to 5.
+
+| Seed | 3 | 31 | 32 A | 33 | 34 A | 35 | 36 | 37 A | 38 | 39 A | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Disk, GB | 200 | 200 | 200 | 220 | 240 | 250 | 280 | 300 | 330 | 360 | 400 |
+| Seconds | 15,739 | 10,333 | 12,935 | 9,906 | 10,319 | 10,123 | 10,092 | 10,430 | 9,718 | 10,361 | 10,096 |

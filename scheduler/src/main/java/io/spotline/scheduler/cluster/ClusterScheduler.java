@@ -18,9 +18,11 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.dispatch.FailureRule;
 import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.policy.CopyPolicy;
+import io.spotline.scheduler.progress.DiskArbiter;
 import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.report.CapacityCheck;
 import io.spotline.scheduler.report.ComputeReconciler;
@@ -327,6 +329,8 @@ public final class ClusterScheduler implements Scheduler {
             case ACCOUNTING -> {
                 if (!hasStarted) {
                     reconciler.inheritAccounting(job, record);
+                    DiskArbiter.inheritOrder(job, record.getDiskShortage());
+                    FailureRule.inheritTimeouts(job, record.getDiskShortage());
                 }
             }
             case HISTORY -> {
@@ -463,6 +467,7 @@ public final class ClusterScheduler implements Scheduler {
         components.divisions.updateDivisions();
         activeJobs.forEach(components.reclaimer::deleteObsoleteStages);
         components.divisions.updateDivisions();
+        activeJobs.forEach(components.diskArbiter::updateFirstStage);
         components.attempts.updateBlockedAttempts();
         components.shardRepairer.repairGrids();
         components.locations.publishDeltas();

@@ -10,7 +10,6 @@ import io.spotline.scheduler.progress.DiskArbiter;
 import io.spotline.scheduler.progress.Divisions;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.CheckpointState;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
@@ -82,9 +81,10 @@ public final class FailureHandler {
         WorkerFailures workerFailures =
                 job.failuresByWorker.computeIfAbsent(worker, _ -> new WorkerFailures());
         workerFailures.lastMessage = failure.getMessage();
+        workerFailures.hasFullDisk = result.getExceedsDiskBudget();
         workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
         if (result.getExceedsDiskBudget()) {
-            job.setFullDiskTime(Math.min(job.fullDiskMicros, outbox.getNowMicros()));
+            recordFullDisk(job, worker);
         }
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);
@@ -136,8 +136,7 @@ public final class FailureHandler {
         if (requiredBytes > worker.diskBudgetBytes) {
             return TaskFault.Kind.EXCEEDS_EMPTY_DISK;
         }
-        if (!worker.holdsOnlyDataOf(job)
-                || job.retainedStages.stream().anyMatch(FailureHandler::isKeptOnlyForUpload)) {
+        if (holdsTransientData(job, worker)) {
             return null;
         }
         return requiredBytes > worker.diskBudgetBytes / 2
@@ -145,13 +144,32 @@ public final class FailureHandler {
                 : TaskFault.Kind.SMALL_TASK_ON_FULL_DISK;
     }
 
-    private static boolean isKeptOnlyForUpload(StageRun stage) {
-        return stage.checkpoint.state == CheckpointState.PENDING
-                && !stage.isFrontier()
-                && stage.partitions.stream()
-                        .anyMatch(
-                                partition ->
-                                        partition.objectId == 0 && !partition.holders.isEmpty());
+    private static boolean holdsTransientData(JobRun job, WorkerState worker) {
+        return !worker.holdsOnlyDataOf(job)
+                || job.retainedStages.stream().anyMatch(StageRun::isKeptOnlyForUpload);
+    }
+
+    /**
+     * Call when an attempt or a restore of {@code job} has exceeded the budget of {@code worker}.
+     */
+    public void recordFullDisk(JobRun job, WorkerState worker) {
+        diskArbiter.recordFullDisk(job);
+        if (diskArbiter.isEvictionDue(job) && !holdsTransientData(job, worker)) {
+            freeDiskSpace(job);
+        }
+    }
+
+    /**
+     * Discards work of {@code job} that can be repeated later, and returns whether there was any.
+     */
+    private boolean freeDiskSpace(JobRun job) {
+        if (!divisions.freeDiskSpace(job) && !diskArbiter.evictLaterStages(job)) {
+            return false;
+        }
+        // As after a result, the earlier faults of all tasks on full disks no longer count.
+        job.lastResultMicros = outbox.getNowMicros() + 1;
+        diskArbiter.clearFullDisk(job);
+        return true;
     }
 
     private void recordFault(Task task, TaskFault fault, Failure failure) {
@@ -163,13 +181,9 @@ public final class FailureHandler {
             return;
         }
         // No eviction helps a stage that exceeds the disks by itself.
-        if (fault.isOnFullDisk()
-                && task.stage.progress.exceededWorkerCount == 0
-                && (divisions.freeDiskSpace(task.stage.job)
-                        || diskArbiter.evictLaterStages(task.stage.job))) {
-            // As after a result, the earlier faults of all tasks on full disks no longer count.
-            task.stage.job.lastResultMicros = fault.timeMicros() + 1;
-        } else {
+        if (!fault.isOnFullDisk()
+                || task.stage.progress.exceededWorkerCount > 0
+                || !freeDiskSpace(task.stage.job)) {
             progress.failJob(
                     task.stage.job,
                     failure.toBuilder()
@@ -232,7 +246,7 @@ public final class FailureHandler {
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
         JobRun job = stage.job;
         job.lastResultMicros = outbox.getNowMicros();
-        job.setFullDiskTime(Long.MAX_VALUE);
+        diskArbiter.clearFullDisk(job);
         job.progressClock.recordResult(job.lastResultMicros);
         fleet.clearFailures(worker);
         WorkerFailures workerFailures =
@@ -260,7 +274,9 @@ public final class FailureHandler {
 
     private void attributeFailureToWorker(Task task, WorkerState worker) {
         WorkerFailures workerFailures = task.stage.job.failuresByWorker.get(worker);
-        if (workerFailures != null && workerFailures.failedStages.contains(task.stage)) {
+        if (workerFailures != null
+                && !workerFailures.hasFullDisk
+                && workerFailures.failedStages.contains(task.stage)) {
             health.recordAttributedFailure(task.stage.job, worker, workerFailures);
         }
     }

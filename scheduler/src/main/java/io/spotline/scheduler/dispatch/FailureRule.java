@@ -1,5 +1,9 @@
 package io.spotline.scheduler.dispatch;
 
+import static io.spotline.scheduler.progress.DiskArbiter.EVICTION_WAIT_MICROS;
+
+import io.spotline.protocol.message.DiskShortage;
+import io.spotline.protocol.message.OversizedStage;
 import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
@@ -11,6 +15,7 @@ import io.spotline.scheduler.state.TaskFault;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,9 +34,6 @@ public final class FailureRule {
     /** A registered worker that may not run the task, as in a quarantine, is awaited this long. */
     private static final long MAX_QUARANTINE_WAIT_MICROS = 300_000_000;
 
-    /** Evictions and deletions free a disk within this time. */
-    private static final long EVICTION_WAIT_MICROS = 15_000_000;
-
     /** The tasks of a stage differ in size, so only this part of an extrapolation is evidence. */
     private static final double EXTRAPOLATION_WEIGHT = 0.5;
 
@@ -43,6 +45,15 @@ public final class FailureRule {
         this.fleet = fleet;
         this.outages = outages;
         this.expectedWorkers = expectedWorkers;
+    }
+
+    /** Continues the timeouts that an earlier leader has started for oversized stages. */
+    public static void inheritTimeouts(JobRun job, DiskShortage shortage) {
+        for (OversizedStage stage : shortage.getOversizedStagesList()) {
+            StageProgress progress = job.stages.get(stage.getStageIndex()).progress;
+            progress.exceededWorkerCount = stage.getWorkerCount();
+            progress.exceededSinceMicros = stage.getStartMicros();
+        }
     }
 
     /** Returns whether a failure on {@code worker} can be a {@link TaskFault} now. */
@@ -147,21 +158,41 @@ public final class FailureRule {
                 >= Math.max(EVICTION_WAIT_MICROS, expectedWorkers.getArrivalTimeoutMicros());
     }
 
-    /** One copy of an incomplete stage and of its inputs is never evicted. */
+    /** Counts one copy of an incomplete stage and of the stages that must be kept beside it. */
     private boolean exceedsDisks(StageRun stage, int missingWorkerCount) {
-        double registeredBytes =
-                fleet.getWorkers().stream()
-                        .mapToDouble(worker -> (double) worker.diskBudgetBytes)
-                        .sum();
+        double registeredBytes = fleet.sumDiskBudgetBytes();
         double measuredBytes =
-                stage.inputEdges.estimateDistinctInputBytes() + stage.results.storedBytes;
+                stage.inputEdges.estimateDistinctInputBytes()
+                        + sumWaitingBytes(stage)
+                        + stage.results.storedBytes;
         double extrapolatedBytes = stage.results.estimateStoredBytes() - stage.results.storedBytes;
         // One small disk can be full long before the results are representative.
         return !stage.isCompleted()
                 && measuredBytes > registeredBytes / 2
                 && measuredBytes + EXTRAPOLATION_WEIGHT * extrapolatedBytes
-                        > registeredBytes
+                        >= registeredBytes
                                 + (double) missingWorkerCount * fleet.getMaxDiskBudgetBytes();
+    }
+
+    /**
+     * Returns the size of the earlier stages, other than its inputs, that a descendant of {@code
+     * stage} reads. No eviction frees them before {@code stage} is complete.
+     */
+    private static double sumWaitingBytes(StageRun stage) {
+        List<StageRun> stages = stage.job.stages;
+        Set<StageRun> descendants = new HashSet<>(Set.of(stage));
+        for (StageRun later : stages.subList(stage.index, stages.size())) {
+            if (!later.isUnused() && !Collections.disjoint(descendants, later.inputs)) {
+                descendants.add(later);
+            }
+        }
+        return stages.subList(0, stage.index).stream()
+                .filter(
+                        earlier ->
+                                !earlier.consumers.contains(stage)
+                                        && !Collections.disjoint(descendants, earlier.consumers))
+                .mapToDouble(earlier -> (double) earlier.results.storedBytes)
+                .sum();
     }
 
     /** A job that may fit with the disks of absent workers waits for them without a timeout. */

@@ -137,9 +137,11 @@ public final class TaskDispatcher {
                     localTasksByStage.remove(current);
                     continue;
                 }
+                if (current.isYieldingDisks()) {
+                    continue;
+                }
                 boolean isReady =
                         !current.inputEdges.blocksAllTasks()
-                                && !current.isYieldingDisks()
                                 && !CheckpointPolicy.isWaitingForCheckpoint(current);
                 if (isReady && current.localityDelay.isActive(outbox.getNowMicros())) {
                     if (leaseLocalTask(current)) {

@@ -364,8 +364,12 @@ public final class WorkerEvents {
                     finishStoreTransfer(partition, result);
             case UNRECOGNIZED -> {}
         }
+        if (result.getExceedsDiskBudget()
+                && result.getKind() == TransferKind.TRANSFER_KIND_RESTORE) {
+            failures.recordFullDisk(job, worker);
+        }
         if (isSuccess && result.getKind() != TransferKind.TRANSFER_KIND_COPY) {
-            job.progressClock.recordProgress(outbox.getNowMicros());
+            job.progressClock.recordConfirmedProgress(outbox.getNowMicros());
         }
         if (!isSuccess || result.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
             return;

@@ -1,6 +1,9 @@
 package io.spotline.scheduler.progress;
 
+import io.spotline.protocol.message.DiskShortage;
 import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.state.DiskSchedule;
+import io.spotline.scheduler.state.DiskSchedule.Order;
 import io.spotline.scheduler.state.ExpectedWorkers;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
@@ -15,15 +18,19 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Ends the deadlock of jobs that each wait for the disk space of the other's data. The job with the
  * lowest priority, or the youngest, loses its files on the workers and is suspended until the first
- * has ended. The stages of one job take turns in the same way, if a rebuild does not fit.
+ * has ended. The stages of one job take turns in the same way, if they do not fit together.
  */
 public final class DiskArbiter {
     /** Evictions, deletions and the running attempts of other jobs get this long to free a disk. */
     private static final long DEADLOCK_TIMEOUT_MICROS = 60_000_000;
+
+    /** Evictions and deletions free a disk within this time. */
+    public static final long EVICTION_WAIT_MICROS = 15_000_000;
 
     private final Fleet fleet;
     private final Outages outages;
@@ -58,22 +65,17 @@ public final class DiskArbiter {
                 job.awaitedJob = null;
             } else if (job.awaitedJob != null) {
                 // Transfers that were in flight at the suspension can end after it.
-                job.setFullDiskTime(Long.MAX_VALUE);
+                clearFullDisk(job);
                 evictStages(job.stages);
             }
         }
         List<JobRun> blockedJobs =
                 jobs.stream()
-                        .filter(
-                                job ->
-                                        job.fullDiskMicros < nowMicros - DEADLOCK_TIMEOUT_MICROS
-                                                && !job.stallReason.isEmpty()
-                                                && !job.isEnding
-                                                && !outages.affectsJob(job))
+                        .filter(job -> isStalledOnFullDisks(job, DEADLOCK_TIMEOUT_MICROS))
                         .sorted(Comparator.comparingInt(JobRun::getPriority).reversed())
                         .toList();
         if (blockedJobs.size() > 1 && !expectedWorkers.isMissingWorkerSince(nowMicros)) {
-            blockedJobs.forEach(job -> job.setFullDiskTime(Long.MAX_VALUE));
+            blockedJobs.forEach(this::clearFullDisk);
             suspendJob(blockedJobs.getLast(), blockedJobs.getFirst());
         }
     }
@@ -85,46 +87,122 @@ public final class DiskArbiter {
         evictStages(job.stages);
     }
 
+    /** Continues with the stage order of an earlier leader. */
+    public static void inheritOrder(JobRun job, DiskShortage shortage) {
+        if (!shortage.getStageOrder().isEmpty()) {
+            job.diskSchedule.order = Order.valueOf(shortage.getStageOrder());
+        }
+    }
+
+    public void recordFullDisk(JobRun job) {
+        job.fullDiskMicros = Math.min(job.fullDiskMicros, outbox.getNowMicros());
+    }
+
+    public void clearFullDisk(JobRun job) {
+        job.fullDiskMicros = Long.MAX_VALUE;
+    }
+
     /**
-     * Makes room for the earliest pending rebuild of {@code job}, which fitted before the later
-     * stages existed. Those lose their files, and are rebuilt in the order of their completion.
+     * Returns whether {@code job} is stalled on full disks, further workers are overdue, and its
+     * first pending stage may fit without them. Results do not restart the wait for workers,
+     * because each replacement of a revoked one has room for some.
+     */
+    public boolean isEvictionDue(JobRun job) {
+        long nowMicros = outbox.getNowMicros();
+        long timeoutMicros =
+                expectedWorkers.isMissingWorkerSince(nowMicros)
+                        ? expectedWorkers.getArrivalTimeoutMicros()
+                        : expectedWorkers.getStartupMicros();
+        StageRun stage = job.diskSchedule.firstStage;
+        return stage != null
+                && isStalledOnFullDisks(job, EVICTION_WAIT_MICROS)
+                && nowMicros - job.diskSchedule.firstStageSinceMicros >= timeoutMicros
+                && stage.inputEdges.estimateDistinctInputBytes()
+                                + stage.results.estimateStoredBytes()
+                        <= fleet.sumDiskBudgetBytes();
+    }
+
+    private boolean isStalledOnFullDisks(JobRun job, long minDurationMicros) {
+        return job.fullDiskMicros < outbox.getNowMicros() - minDurationMicros
+                && !job.stallReason.isEmpty()
+                && !job.isEnding
+                && !outages.affectsJob(job);
+    }
+
+    /** Call before each dispatch, after the lineage's changes have been propagated. */
+    public void updateFirstStage(JobRun job) {
+        DiskSchedule schedule = job.diskSchedule;
+        if (schedule.order == Order.CONCURRENT && job.fullDiskMicros == Long.MAX_VALUE) {
+            return;
+        }
+        StageRun stage = streamReadyStages(job).min(getEvictionOrder(job)).orElse(null);
+        if (stage != schedule.firstStage) {
+            schedule.firstStage = stage;
+            schedule.firstStageSinceMicros = outbox.getNowMicros();
+        }
+    }
+
+    private static Stream<StageRun> streamReadyStages(JobRun job) {
+        return job.stages.stream()
+                .filter(StageRun::hasPendingWork)
+                .filter(stage -> stage.inputs.stream().noneMatch(StageRun::hasPendingWork));
+    }
+
+    private static Order getEvictionOrder(JobRun job) {
+        return job.diskSchedule.order == Order.PLAN ? Order.PLAN : Order.COMPLETION;
+    }
+
+    /**
+     * Makes room for the first pending stage of {@code job}. All later ones lose their files, and
+     * from then on run one at a time.
      *
      * @return whether a file was deleted
      */
     public boolean evictLaterStages(JobRun job) {
-        StageRun earliest =
-                job.retainedStages.stream()
-                        .filter(StageRun::hasPendingRebuild)
-                        .min(Comparator.comparingLong(stage -> stage.progress.endMicros))
+        // The plan's order can need more space than the one that would fit on the complete fleet.
+        return evictLaterStages(job, getEvictionOrder(job))
+                || (!expectedWorkers.isMissingWorkerSince(job.submittedMicros)
+                        && evictLaterStages(job, Order.PLAN));
+    }
+
+    private boolean evictLaterStages(JobRun job, Order order) {
+        // The stage of an attempt that has just failed is pending again only in the next pass.
+        StageRun firstStage =
+                Stream.concat(
+                                Stream.ofNullable(job.diskSchedule.firstStage),
+                                streamReadyStages(job))
+                        .min(order)
                         .orElse(null);
-        if (earliest == null) {
+        List<StageRun> laterStages =
+                job.stages.stream()
+                        .filter(stage -> firstStage != null && order.compare(firstStage, stage) < 0)
+                        .toList();
+        if (laterStages.stream()
+                .flatMap(StageRun::streamFiles)
+                .allMatch(file -> file.holders.isEmpty())) {
             return false;
         }
         outbox.logMessage(
                 job.id,
-                "the disks cannot hold the rebuild of " + earliest + "; evicting all later stages");
-        List<StageRun> laterStages =
-                job.stages.stream().filter(earliest::wasCompletedBefore).toList();
-        laterStages.forEach(stage -> stage.lineage.yieldsToEarlierStages = true);
-        return evictStages(laterStages);
+                "the disks cannot hold " + firstStage + " beside later stages; evicting those");
+        job.diskSchedule.order = order;
+        evictStages(laterStages);
+        return true;
     }
 
-    private boolean evictStages(List<StageRun> stages) {
+    private void evictStages(List<StageRun> stages) {
         stages.stream()
                 .flatMap(stage -> stage.attempts.stream())
                 .toList()
                 .forEach(attempts::cancelAttempt);
         stages.forEach(shards::deleteGrid);
         Set<StageRun> stageSet = new HashSet<>(stages);
-        boolean hasDeletedFile = false;
         for (WorkerState worker : fleet.getWorkers()) {
             List<Partition> files =
                     worker.partitions.stream()
                             .filter(file -> stageSet.contains(file.stage))
                             .toList();
             files.forEach(file -> catalog.deleteCopy(file, worker));
-            hasDeletedFile |= !files.isEmpty();
         }
-        return hasDeletedFile;
     }
 }

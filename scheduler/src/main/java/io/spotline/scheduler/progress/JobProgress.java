@@ -219,6 +219,7 @@ public final class JobProgress {
         stage.progress.isCompleted = true;
         job.runnableStages.add(stage);
         stage.progress.endMicros = timeMicros;
+        stage.progress.completionIndex = job.completionMicros.size();
         ledger.updateStage(stage);
         stage.results.adoptTotals(record);
         for (StageRun input : stage.inputs) {

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.report;
 
+import io.spotline.protocol.message.DiskShortage;
 import io.spotline.protocol.message.DollarBill;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
@@ -8,6 +9,7 @@ import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.TimelineSample;
+import io.spotline.scheduler.state.DiskSchedule;
 import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.FleetMeter;
 import io.spotline.scheduler.state.JobRun;
@@ -239,6 +241,7 @@ public final class Accountant {
                 job.id,
                 MetadataRecord.newBuilder()
                         .setAccounting(summary)
+                        .setDiskShortage(describeDiskShortage(job))
                         .putAllWrittenOffMicrosByWorkerId(job.writeOffs.getMicrosByWorkerId()));
         if (job.unproposedHistory.getDecisionsCount() + job.unproposedHistory.getTimelineCount()
                 > 0) {
@@ -246,6 +249,22 @@ public final class Accountant {
                     job.id, MetadataRecord.newBuilder().setHistory(job.unproposedHistory.build()));
             job.unproposedHistory.clear();
         }
+    }
+
+    private static DiskShortage.Builder describeDiskShortage(JobRun job) {
+        DiskShortage.Builder shortage = DiskShortage.newBuilder();
+        if (job.diskSchedule.order != DiskSchedule.Order.CONCURRENT) {
+            shortage.setStageOrder(job.diskSchedule.order.name());
+        }
+        for (StageRun stage : job.stages) {
+            if (stage.progress.exceededWorkerCount > 0) {
+                shortage.addOversizedStagesBuilder()
+                        .setStageIndex(stage.index)
+                        .setWorkerCount(stage.progress.exceededWorkerCount)
+                        .setStartMicros(stage.progress.exceededSinceMicros);
+            }
+        }
+        return shortage;
     }
 
     public void sampleTimeline(JobRun job, double minIntervalSeconds) {

@@ -26,6 +26,11 @@ public final class StallDetector {
     /** The retry of a failed task counts as working once it has run this long. */
     private static final long MIN_RETRY_MICROS = 5_000_000;
 
+    /**
+     * Healthy workers are idle between stages, so failing ones count only this long after a result.
+     */
+    private static final long MIN_RESULT_AGE_MICROS = 2_000_000;
+
     /** A worker repeats a failing request for less than this, while the cluster's store answers. */
     private static final long MAX_REQUEST_RETRY_MICROS = 60_000_000;
 
@@ -55,14 +60,31 @@ public final class StallDetector {
         String reason = describeShortage(job);
         long nowMicros = outbox.getNowMicros();
         // A crash loop alternates with a shortage of workers, which must not hide its failures.
-        if (reason.isEmpty() ? hasWorkingAttempt(job) : job.progressClock.getFailureCount() == 0) {
+        if (reason.isEmpty()
+                ? hasWorkingAttempt(job, 0)
+                : job.progressClock.getFailureCount() == 0) {
             job.progressClock.recordProgress(nowMicros);
         }
         if (!reason.isEmpty() || job.completionMicros.size() == job.usedStageCount) {
             return reason;
         }
         reason = describeFailingWorkers(job);
-        return reason.isEmpty() ? describeIdleness(job) : reason;
+        return applyHysteresis(job, reason.isEmpty() ? describeIdleness(job) : reason);
+    }
+
+    /** Failures leave a job stalled while new attempts are too young to show that they succeed. */
+    private String applyHysteresis(JobRun job, String reason) {
+        ProgressClock clock = job.progressClock;
+        if (!reason.isEmpty()) {
+            if (clock.getFailureCount() > 0) {
+                clock.recordFailureStall(reason);
+            }
+            return reason;
+        }
+        if (!clock.getFailureStallReason().isEmpty() && hasWorkingAttempt(job, MIN_RETRY_MICROS)) {
+            clock.recordConfirmedProgress(outbox.getNowMicros());
+        }
+        return clock.getFailureStallReason();
     }
 
     private String describeShortage(JobRun job) {
@@ -78,10 +100,11 @@ public final class StallDetector {
                 : job.reuse.stallReason;
     }
 
-    private boolean hasWorkingAttempt(JobRun job) {
+    private boolean hasWorkingAttempt(JobRun job, long minAgeMicros) {
         for (StageRun stage : job.runningStages) {
             for (Attempt attempt : stage.attempts) {
-                if (isWorking(attempt)) {
+                if (outbox.getNowMicros() - attempt.progressMicros >= minAgeMicros
+                        && isWorking(attempt)) {
                     return true;
                 }
             }
@@ -122,6 +145,9 @@ public final class StallDetector {
         for (WorkerState worker : fleet.getWorkers()) {
             WorkerFailures workerFailures = job.failuresByWorker.get(worker);
             if (workerFailures != null && workerFailures.isPersistent()) {
+                if (outbox.getNowMicros() - job.lastResultMicros < MIN_RESULT_AGE_MICROS) {
+                    return "";
+                }
                 reason = "every attempt fails: " + workerFailures.lastMessage;
             } else if (!worker.reachesStore && worker.load > 0) {
                 reason = WORKER_STORE_OUTAGE;

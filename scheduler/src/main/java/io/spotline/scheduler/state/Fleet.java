@@ -103,6 +103,10 @@ public final class Fleet {
         return maxDiskBudgetBytes;
     }
 
+    public double sumDiskBudgetBytes() {
+        return getWorkers().stream().mapToDouble(worker -> (double) worker.diskBudgetBytes).sum();
+    }
+
     public int getWorkerCount() {
         return workersById.size();
     }

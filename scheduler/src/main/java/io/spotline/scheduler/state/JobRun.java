@@ -149,6 +149,8 @@ public final class JobRun {
     /** When an attempt first exceeded a disk budget after {@link #lastResultMicros}. */
     public long fullDiskMicros = Long.MAX_VALUE;
 
+    public final DiskSchedule diskSchedule = new DiskSchedule();
+
     /** The job to which this one has left the disks. Until its end, no work is started. */
     public @Nullable JobRun awaitedJob;
 
@@ -358,9 +360,5 @@ public final class JobRun {
 
     public void setEnding(boolean isEnding) {
         this.isEnding = isEnding;
-    }
-
-    public void setFullDiskTime(long micros) {
-        fullDiskMicros = micros;
     }
 }

@@ -6,14 +6,30 @@ public final class ProgressClock {
     private int failureCount;
     private boolean hasStoreFailure;
     private String lastFailure = "";
+    private String failureStallReason = "";
 
     public void recordProgress(long nowMicros) {
         progressMicros = nowMicros;
         failureCount = 0;
     }
 
-    public void recordResult(long nowMicros) {
+    /** Records a finished transfer or a lasting attempt. Unlike a start, those end a stall. */
+    public void recordConfirmedProgress(long nowMicros) {
         recordProgress(nowMicros);
+        failureStallReason = "";
+    }
+
+    public void recordFailureStall(String reason) {
+        failureStallReason = reason;
+    }
+
+    /** Returns why failures have stalled the job since its last confirmed progress, or "". */
+    public String getFailureStallReason() {
+        return failureStallReason;
+    }
+
+    public void recordResult(long nowMicros) {
+        recordConfirmedProgress(nowMicros);
         hasStoreFailure = false;
     }
 

@@ -11,4 +11,7 @@ public final class StageCheckpoint {
 
     /** Whether this leader has started the upload of a {@link Partition#storeCopyId store copy}. */
     public boolean hasStoreCopies;
+
+    /** The number of restores in flight. */
+    public int restoreCount;
 }

@@ -10,6 +10,9 @@ public final class StageProgress {
     public long startMicros;
     public long endMicros;
 
+    /** The number of stages of the job that were completed before this one. */
+    public int completionIndex;
+
     /** When the running attempts would end if they were balanced; 0 before the first estimate. */
     public long balancedEndMicros;
 

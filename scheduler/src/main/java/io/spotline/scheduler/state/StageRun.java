@@ -296,26 +296,30 @@ public final class StageRun {
         return lineage.releasedConsumerCount < consumers.size();
     }
 
-    public boolean hasPendingRebuild() {
+    /** Returns whether a first run, a rebuild or a restore of this stage is due. */
+    public boolean hasPendingWork() {
         return isCompleted()
-                && !(lineage.runnableRanks.isEmpty()
-                        && lineage.restorableIndexes.isEmpty()
-                        && attempts.isEmpty());
-    }
-
-    public boolean wasCompletedBefore(StageRun other) {
-        return isCompleted()
-                && (!other.isCompleted() || progress.endMicros < other.progress.endMicros);
+                ? inputEdges.hasDemandingTask()
+                        || !lineage.restorableIndexes.isEmpty()
+                        || checkpoint.restoreCount > 0
+                        || !attempts.isEmpty()
+                : isResolved() || (progress.isResolutionProposed && !progress.isCompletionProposed);
     }
 
     /** Returns whether the stage may neither run nor be restored, for lack of disk space. */
     public boolean isYieldingDisks() {
-        return lineage.yieldsToEarlierStages
-                && job.retainedStages.stream()
+        StageRun firstStage = job.diskSchedule.firstStage;
+        return firstStage != null && job.diskSchedule.order.compare(firstStage, this) < 0;
+    }
+
+    /** Returns whether workers hold partitions of this stage only for its pending checkpoint. */
+    public boolean isKeptOnlyForUpload() {
+        return checkpoint.state == CheckpointState.PENDING
+                && !isFrontier()
+                && partitions.stream()
                         .anyMatch(
-                                other ->
-                                        other.hasPendingRebuild()
-                                                && other.wasCompletedBefore(this));
+                                partition ->
+                                        partition.objectId == 0 && !partition.holders.isEmpty());
     }
 
     /** Returns whether tasks of this stage wait for the rebuild or the restore of a whole input. */

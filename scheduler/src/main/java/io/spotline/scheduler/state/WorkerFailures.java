@@ -21,6 +21,9 @@ public final class WorkerFailures {
     /** The worker gets no task of the job before this time. */
     public long backoffEndMicros;
 
+    /** Whether the last failure was on a full disk budget, which is no defect of the worker. */
+    public boolean hasFullDisk;
+
     public String lastMessage = "";
     public String quarantineReason = "";
 

@@ -326,6 +326,7 @@ public final class CheckpointTransfers {
         StoreTransfer restore = restoresById.remove(transferId);
         if (restore != null) {
             restore.partition().isRestoring = false;
+            restore.partition().stage.checkpoint.restoreCount--;
             lineage.markChanged(restore.partition());
         }
         return upload != null || restore != null;
@@ -373,6 +374,7 @@ public final class CheckpointTransfers {
                 Partition partition = stage.partitions.get(index);
                 stage.lineage.restorableIndexes.clear(index);
                 partition.isRestoring = true;
+                stage.checkpoint.restoreCount++;
                 restoreCursor = (restoreCursor + 1) % workers.size();
                 startTransfer(
                         TransferKind.TRANSFER_KIND_RESTORE,

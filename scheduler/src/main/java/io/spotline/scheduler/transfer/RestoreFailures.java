@@ -35,9 +35,6 @@ final class RestoreFailures {
         }
         job.progressClock.recordFailure(message);
         long nowMicros = outbox.getNowMicros();
-        if (result.getExceedsDiskBudget()) {
-            job.setFullDiskTime(Math.min(job.fullDiskMicros, nowMicros));
-        }
         long timeoutMicros =
                 fault == ObjectFault.OBJECT_FAULT_REFUSED
                         ? REFUSAL_TIMEOUT_MICROS

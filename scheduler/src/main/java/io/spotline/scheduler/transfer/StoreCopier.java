@@ -157,7 +157,7 @@ public final class StoreCopier {
             if (!isInUse(file) || file.isAvailable() || transferringFiles.contains(file)) {
                 continue;
             }
-            if (file.stage.job.awaitedJob != null) {
+            if (file.stage.job.awaitedJob != null || file.stage.isYieldingDisks()) {
                 suspendedFiles.add(file);
             } else if (file.hasStoreCopy()) {
                 restoreCursor = (restoreCursor + 1) % workers.size();

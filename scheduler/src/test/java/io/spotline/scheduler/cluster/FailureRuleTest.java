@@ -14,6 +14,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.RevocationNotice;
+import io.spotline.protocol.message.StageInventory;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.AutoscalingConfig;
@@ -25,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job fails only on evidence against itself, and otherwise stalls with the reason. */
 class FailureRuleTest {
@@ -334,7 +334,6 @@ class FailureRuleTest {
 
     /** Stage 2 joins two sources of 3 disk budgets each. The complete fleet has 5 disks. */
     @Test
-    @ExpectedToFail("The size estimate covers only one stage and its inputs")
     void failsJobWhoseStagesTogetherExceedTheDisksDespiteAnAbsentWorker() {
         cluster.graphEditor =
                 graph -> {
@@ -355,7 +354,7 @@ class FailureRuleTest {
 
         cluster.failEveryLease(createDiskFailure(cluster.partitionBytes), 3600);
 
-        assertThat(cluster.createReport().getState()).isEqualTo(JobStates.FAILED);
+        assertThat(cluster.findFinalReport().orElseThrow().getState()).isEqualTo(JobStates.FAILED);
     }
 
     @Test
@@ -366,5 +365,50 @@ class FailureRuleTest {
         cluster.removeWorker(4);
 
         assertStallsAfterResults(10);
+    }
+
+    @Test
+    void failsOversizedJobUnderFrequentLeaderChanges() {
+        cluster.partitionBytes = BUDGET_BYTES;
+        startJob(2, 4);
+        cluster.finishStagesBefore(1);
+        cluster.removeWorker(2);
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(cluster.findFailure()).isEmpty();
+            cluster.replaceLeader();
+            cluster.registerWorker(
+                    cluster.createRegistration(1, 1)
+                            .setDiskBudgetBytes(BUDGET_BYTES)
+                            .addStageInventories(
+                                    StageInventory.newBuilder()
+                                            .setJobId(JOB_ID)
+                                            .addAllPartitionIndexes(List.of(0, 1, 2, 3))
+                                            .addAllDigests(List.of(1L, 1L, 1L, 1L))));
+            cluster.failEveryLease(createDiskFailure(1000), 200);
+        }
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("diskBudgetBytes");
+    }
+
+    @ParameterizedTest(name = "exceedsDiskBudget={0}")
+    @ValueSource(booleans = {false, true})
+    void quarantinesNoWorkerForAFullDiskBudget(boolean exceedsDiskBudget) {
+        startJob(2, 200);
+
+        for (int second = 0; second < 25; second++) {
+            for (ScriptedCluster.Lease lease : List.copyOf(cluster.leases)) {
+                if (lease.workerId() == 1) {
+                    cluster.failTask(
+                            lease, createDiskFailure(1000).setExceedsDiskBudget(exceedsDiskBudget));
+                } else {
+                    cluster.finishTask(lease, 1);
+                }
+            }
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.createWorkerStatuses().getFirst().getQuarantineReason().isEmpty())
+                .isEqualTo(exceedsDiskBudget);
     }
 }

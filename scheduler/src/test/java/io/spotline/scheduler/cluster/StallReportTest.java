@@ -12,6 +12,8 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unfinished job without progress is reported as stalled, with the reason. */
 class StallReportTest {
@@ -130,6 +132,31 @@ class StallReportTest {
 
         cluster.reportEvent(
                 1, WorkerEvent.newBuilder().setActiveAttemptId(lease.task().getAttemptId()));
+        assertRunning();
+    }
+
+    @ParameterizedTest(name = "hasResult={0}")
+    @ValueSource(booleans = {false, true})
+    void staysStalledAfterFailuresUntilAResultOrALongAttempt(boolean hasResult) {
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 20, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.failEveryLease(
+                ScriptedCluster.createFailure(
+                                FailureKind.FAILURE_KIND_WORKER, "exceeds diskBudgetBytes")
+                        .setExceedsDiskBudget(true),
+                30);
+        assertStalled("diskBudgetBytes");
+
+        cluster.addWorker(2, 8);
+        List.copyOf(cluster.leases).forEach(cluster::startTask);
+        advanceSeconds(1);
+        assertStalled("diskBudgetBytes");
+
+        if (hasResult) {
+            cluster.finishTask(1);
+        } else {
+            advanceSeconds(5);
+        }
         assertRunning();
     }
 }
