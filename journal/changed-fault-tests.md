@@ -25,3 +25,14 @@ Another second reader (a model), who wrote none of these changes, compared each 
 | 76e4ada5 | `ScriptedWorker`, `CommitVerificationTest`, `ObjectStoreContract` | Real digests, an extracted condition, and one more constructor argument. | As strict. No assertion changed. |
 | 42ded76c | `ExportContract.leavesALaterExportUnchangedAfterAPause` | Four copies start before the pause, and the later export has fewer files. | Stricter. It keeps both assertions, and also forbids a leftover file. |
 | 42ded76c | `keepsAclOfAnEmptyOutputDirectory`, the mutant `exports` | An extracted helper, and a pattern that follows the source. | As strict. The mutant still writes `_SUCCESS` before the copies. |
+
+A third reader (a model) compared these with 059e595, at f99ff7c1, without running them.
+
+| Test | Verdict |
+| --- | --- |
+| `StandbyTest`, `PriorityTest`, `StoreHandoverTest` (now `LeaderHandoverTest`), `FormatVersionTest`, `CodeDigesterTest`, `PieceCodecTest` | As strict. Helpers were extracted or renamed, with the same values. |
+| `PublishedFilesTest.readsValidFastq` | Stricter. Three wrapped files must give their records instead of a refusal. |
+| `PipeTest.rejectsStatusZeroAfterSignalToAllProcesses` | As strict in its replacement, `CommandIsolationTest.reportsASignalToAllProcessesAsFaultOfWorker`. |
+| `ResumeIT` | Stricter about stale reuse. One assertion is inverted, as docs/resume.md describes. |
+| `stallsOnFullFileSystemAndMovesTheWork` | Justified, but it no longer covers an empty file system that is too small, followed by a larger worker. Such a job now fails. |
+| `StoreOutageTest.publishesAfterStoreOutageAndRestart` | Justified. The outage starts after the decision, which now reads the parts. A new case has the old timing, without the restart and the cancellation. |

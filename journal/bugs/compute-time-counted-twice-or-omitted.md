@@ -16,8 +16,10 @@ Found by independent testers (models) of reports and of the request history, and
 | Results counted twice if one leader lost their worker and the next adopted it: 112 s instead of 81 s. Found by an independent tester (a model) of faults. | The first leader wrote off its attempts, and the next its results. The registration took back only the attempts. | A worker that has missed a takeover takes back both. | `countsResultsOnceIfTheNextLeaderAdoptsALostWorker` |
 | A final report could have lower times than an earlier reply. Found by reading. | An accounting record could be committed between the report's creation and its commit. | The state machine gives the end the later times. | `MetadataStateTest.keepsTimesOfAnAccountingThatOvertakesTheEnd` |
 
-**Open: an attempt that ends while its worker is cut off counts until the worker timeout** (`countsNoIdleTimeBeforeTheLossOfASilentWorker`). This fits the remaining error of the handover above: 96 s
-instead of 85 s on four slots. Taking back the whole write-off would omit results that another attempt has replaced; the registration would have to identify those.
+**An attempt that ended while its worker was cut off counted until the worker timeout** (`countsNoIdleTimeBeforeTheLossOfASilentWorker`). This fits the remaining error of the handover above: 96 s
+instead of 85 s on four slots. Taking back the whole write-off would omit results that another attempt has replaced. The loss now records the worker's last report, and the
+registration's slot periods since then bound the write-off (`keepsTheTimeOfASilentWorkersResultThatAnotherHasReplaced`). A reported compute time never decreases, so later work absorbs the excess first.
+For a worker that never returns, no process knows the true time.
 
 **Open: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`). The leader had not heard of their start, so it cannot tell them
 from leases that never ran. A wait for the worker timeout would cover only short partitions, and delay each failure and cancellation. It was not tried.

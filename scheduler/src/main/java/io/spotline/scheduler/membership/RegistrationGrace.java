@@ -108,6 +108,7 @@ public final class RegistrationGrace {
                                 pool,
                                 false,
                                 billedMicros,
+                                billedMicros,
                                 "a worker during the change of leader"));
     }
 }

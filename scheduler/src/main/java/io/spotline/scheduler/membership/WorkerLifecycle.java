@@ -153,7 +153,12 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
             }
         } else {
             recordRevocation(
-                    worker.id, worker.pool, isDrained, outbox.getNowMicros(), worker.toString());
+                    worker.id,
+                    worker.pool,
+                    isDrained,
+                    outbox.getNowMicros(),
+                    worker.lastReportMicros,
+                    worker.toString());
             expectedWorkers.recordLoss(worker.id);
         }
         fleet.removeWorker(worker);
@@ -171,7 +176,12 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     }
 
     void recordRevocation(
-            long workerId, String pool, boolean isDrained, long billedMicros, String description) {
+            long workerId,
+            String pool,
+            boolean isDrained,
+            long billedMicros,
+            long lastReportMicros,
+            String description) {
         accountant
                 .getHistory()
                 .addLoss(
@@ -179,6 +189,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                                 .setWorkerId(workerId)
                                 .setLossMicros(outbox.getNowMicros())
                                 .setBilledMicros(billedMicros)
+                                .setLastReportMicros(lastReportMicros)
                                 .build());
         if (!jobsById.isEmpty()) {
             estimator.recordLoss(outbox.getNowMicros(), workerId, pool, isDrained);

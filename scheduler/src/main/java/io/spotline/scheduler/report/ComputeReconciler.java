@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * which replace those that a leader has written off at the worker's loss.
  */
 public final class ComputeReconciler {
+    private static final long MAX_REPORT_DELAY_MICROS = 1_000_000;
+
     private final Map<Long, JobRun> jobsById;
     private final TimeLedger ledger;
     private final Outbox outbox;
@@ -126,23 +128,46 @@ public final class ComputeReconciler {
                             job.counters.getRecomputedSeconds()
                                     - recomputedSecondsByJob.getOrDefault(job, 0.0);
                     acceptedSecondsByJob.put(job, Math.max(0, seconds - rejectedSeconds));
+                    long adoptedMicros = Math.max(0, (long) (1e6 * seconds));
+                    long idleMicros =
+                            takeIdleMicros(job, worker, loss, registration, adoptedMicros);
                     long micros =
                             job.writeOffs.takeMicros(
                                     worker.id,
-                                    Math.max(0, (long) (1e6 * seconds)),
+                                    adoptedMicros,
                                     loss.getLossMicros() <= takeoverEndMicros);
                     InheritedCompute compute = inheritedComputeByJob.get(job);
                     if (compute != null && loss.getLossMicros() <= takeoverStartMicros) {
                         compute.claimSeconds(
                                 seconds - micros / 1e6, registration, outbox.getNowMicros());
                     }
-                    job.addRecomputedMicros(-micros);
-                    ledger.retractDiscardedMicros(job, micros);
+                    job.addRecomputedMicros(-micros - idleMicros);
+                    ledger.retractDiscardedMicros(job, micros + idleMicros);
                 });
         addPausedSeconds(
                 worker.slotCount * (registration.getPausedMicros() / 1e6),
                 adoptedSecondsByJob.values().stream().reduce(0.0, Double::sum),
                 acceptedSecondsByJob);
+    }
+
+    /**
+     * Returns the time that was written off for attempts that had ended while {@code worker} was
+     * silent.
+     */
+    private long takeIdleMicros(
+            JobRun job,
+            WorkerState worker,
+            WorkerLoss loss,
+            Registration registration,
+            long adoptedMicros) {
+        long silenceStartMicros = loss.getLastReportMicros() - MAX_REPORT_DELAY_MICROS;
+        long busyMicros =
+                new SlotTimes(job, registration)
+                        .sumMicrosOfRecentAttempts(outbox.getNowMicros() - silenceStartMicros);
+        return job.writeOffs.takeExcessMicros(
+                worker.id,
+                Math.max(busyMicros, adoptedMicros),
+                worker.slotCount * (loss.getLossMicros() - loss.getLastReportMicros()));
     }
 
     /** Spreads {@code pausedSeconds} evenly over the {@code adoptedSeconds} of all jobs. */

@@ -2,11 +2,8 @@ package io.spotline.scheduler.report;
 
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
-import io.spotline.protocol.message.RunningTask;
-import io.spotline.protocol.message.SlotPeriods;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
 
 /**
  * One job's compute time while a new leader awaits the workers. The time in the last accounting
@@ -31,39 +28,10 @@ final class InheritedCompute {
 
     /** {@code adoptedSeconds} is what {@code registration} has added to the job's known time. */
     void claimSeconds(double adoptedSeconds, Registration registration, long nowMicros) {
-        unclaimedSeconds -= adoptedSeconds - sumUnaccountedMicros(registration, nowMicros) / 1e6;
-    }
-
-    /** Returns the slot time that the worker has spent on the job since the record. */
-    private long sumUnaccountedMicros(Registration registration, long nowMicros) {
-        long recordAgeMicros = nowMicros - record.getAccountedMicros();
-        long micros = 0;
-        for (RunningTask task : registration.getTasksList()) {
-            if (task.getKey().getJobId() == job.id
-                    && !task.getIsPublishing()
-                    && !task.getAwaitsPieces()) {
-                micros +=
-                        getCoreCount(task.getKey().getStageIndex())
-                                * Math.max(0, Math.min(recordAgeMicros, task.getSlotMicros()));
-            }
-        }
-        for (SlotPeriods periods : registration.getSlotPeriodsList()) {
-            if (periods.getJobId() != job.id) {
-                continue;
-            }
-            for (int index = 0; index < periods.getSlotMicrosCount(); index++) {
-                long endMicros = recordAgeMicros - periods.getAgeMicros(index);
-                micros +=
-                        getCoreCount(periods.getStageIndexes(index))
-                                * Math.max(0, Math.min(endMicros, periods.getSlotMicros(index)));
-            }
-        }
-        return micros;
-    }
-
-    private int getCoreCount(int stageIndex) {
-        StageRun stage = job.findStage(stageIndex);
-        return stage == null ? 0 : stage.demand.coreCount();
+        long unaccountedMicros =
+                new SlotTimes(job, registration)
+                        .sumRecentMicros(nowMicros - record.getAccountedMicros());
+        unclaimedSeconds -= adoptedSeconds - unaccountedMicros / 1e6;
     }
 
     /** The counters stay as they were, so the next leader bills all workers from the same time. */

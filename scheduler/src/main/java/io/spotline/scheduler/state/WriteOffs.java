@@ -24,6 +24,20 @@ public final class WriteOffs {
     }
 
     /**
+     * Removes and returns up to {@code maxMicros} of the worker's time above {@code busyMicros}.
+     */
+    public long takeExcessMicros(long workerId, long busyMicros, long maxMicros) {
+        long micros =
+                Math.max(
+                        0,
+                        Math.min(
+                                maxMicros,
+                                microsByWorkerId.getOrDefault(workerId, 0L) - busyMicros));
+        microsByWorkerId.computeIfPresent(workerId, (_, total) -> total - micros);
+        return micros;
+    }
+
+    /**
      * Returns how much of the {@code adoptedMicros} of a returning worker had been written off: its
      * attempts at its loss and, if it {@code hasMissedTakeover}, its results by the new leader.
      */

@@ -66,13 +66,24 @@ class ComputeAccountingTest {
     }
 
     @Test
-    @ExpectedToFail("A returning worker takes back at most the time that the leader adopts.")
     void countsNoIdleTimeBeforeTheLossOfASilentWorker() {
         cluster.removeWorker(1);
 
         cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(17)));
 
         assertThat(cluster.createReport().getRecomputedSeconds()).isLessThan(0.1);
+    }
+
+    @Test
+    void keepsTheTimeOfASilentWorkersResultThatAnotherHasReplaced() {
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        cluster.advanceTime(5 * SECOND_MICROS);
+        cluster.finishTask(1);
+
+        cluster.registerWorker(describeEndedTask(17));
+
+        assertThat(cluster.createReport().getRecomputedSeconds()).isCloseTo(17, within(0.1));
     }
 
     @Test
