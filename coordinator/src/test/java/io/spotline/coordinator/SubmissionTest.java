@@ -165,6 +165,24 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @Test
+    void answersAClientThatSendsAnOversizedBodyBeforeItReads() throws Exception {
+        byte[] body = new byte[40 << 20];
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {
+            String head =
+                    "POST /v1/jobs HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(group.credentials.getApiToken(), body.length);
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            socket.getOutputStream().write(body);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 413")
+                    .contains("limit_exceeded");
+        }
+    }
+
+    @Test
     void asksForARetryWhileItsDiskFails() throws Exception {
         SubmitRequest.Builder request = group.createRequest("output");
         group.stopMember(0);

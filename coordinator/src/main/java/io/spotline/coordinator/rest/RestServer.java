@@ -33,6 +33,7 @@ public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int ACCEPT_BACKLOG = 1024;
+    private static final long MAX_OVERSIZED_BODY_BYTES = 16L << 30;
 
     private final Credentials credentials;
     private final CoordinatorView coordinator;
@@ -168,20 +169,24 @@ public final class RestServer implements AutoCloseable {
             error.setMessage(exception.toString());
         }
         if (code != ErrorCode.UNAUTHORIZED && code != ErrorCode.LIMIT_EXCEEDED) {
-            discardBody(exchange.getRequestBody());
+            discardBody(exchange.getRequestBody(), SizeLimits.MAX_JAR_BYTES);
         }
         sendReply(
                 exchange,
                 code.getHttpStatus(),
                 Route.JSON_MEDIA_TYPE,
                 ApiRoutes.encodeJson(error.build()));
+        if (code == ErrorCode.LIMIT_EXCEEDED) {
+            // The reply comes first, so that a client that reads while it sends can stop early.
+            discardBody(exchange.getRequestBody(), MAX_OVERSIZED_BODY_BYTES);
+        }
     }
 
     /** A client that is still sending would otherwise see a connection reset, not the reply. */
-    private static void discardBody(InputStream body) throws IOException {
+    private static void discardBody(InputStream body, long maxBytes) throws IOException {
         byte[] buffer = new byte[1 << 16];
         long totalBytes = 0;
-        for (int count = 0; count >= 0 && totalBytes <= SizeLimits.MAX_JAR_BYTES; ) {
+        for (int count = 0; count >= 0 && totalBytes <= maxBytes; ) {
             count = body.read(buffer);
             totalBytes += count;
         }
