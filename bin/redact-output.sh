@@ -5,6 +5,7 @@
 # As in io.spotline.execution.Secrets.
 secret_variables=(AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN AWS_CONTAINER_AUTHORIZATION_TOKEN)
 min_secret_length=8
+max_line_bytes=1048576
 # A process that a job has leaked can hold a filter's input open.
 filter_exit_timeout_seconds=2
 
@@ -20,12 +21,17 @@ print_redaction_script() {
 
 # Copies stdin to stdout through the sed script $1, in a detached process that ends with its input.
 # The script is no argument of any process. If sed fails, as on a full disk, the rest of the current
-# line is dropped and another sed continues. CR becomes LF, because sed buffers a whole line.
+# line is dropped and another sed continues. sed buffers a whole line, so CR becomes LF, and cut
+# ends a line after max_line_bytes and marks it with a CR. Only the start of such a line is kept,
+# because its end can be a part of a secret.
 start_filter() {
+  local truncation='/\r/s/^\(.\{200\}\).*/\1 [truncated]/'
   trap '' HUP INT QUIT TERM
   # shellcheck disable=SC2016
-  SPOTLINE_SED_SCRIPT=$1 LC_ALL=C exec setsid --fork bash -c '
-    until stdbuf -o0 tr "\r" "\n" | stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do read -r || break; done'
+  SPOTLINE_SED_SCRIPT=$1$'\n'$truncation LC_ALL=C exec setsid --fork bash -c '
+    until stdbuf -o0 tr "\r" "\n" | stdbuf -oL cut "$@" | stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do
+      while read -r -n 65536 || exit; ((${#REPLY} == 65536)); do :; done
+    done' bash --bytes="1-$max_line_bytes,$((max_line_bytes + 1))" --output-delimiter=$'\r'
 }
 
 # Redirects this shell's stdout and stderr through filters, and makes its exit wait for them.

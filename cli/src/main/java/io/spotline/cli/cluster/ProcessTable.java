@@ -60,6 +60,8 @@ public final class ProcessTable {
                         .directory(directory.toFile())
                         .redirectErrorStream(true)
                         .redirectOutput(Redirect.appendTo(getLogFile(name).toFile()));
+        builder.environment()
+                .put(LogRotation.FILE_VARIABLE, getLogFile(name).toAbsolutePath().toString());
         builder.environment().putAll(environment);
         builder.environment().keySet().removeIf(key -> "".equals(environment.get(key)));
         Process process = builder.start();

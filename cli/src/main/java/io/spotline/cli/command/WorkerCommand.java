@@ -1,6 +1,7 @@
 package io.spotline.cli.command;
 
 import io.spotline.cli.ExitCode;
+import io.spotline.cli.cluster.LogRotation;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.execution.jvm.JvmSettings;
@@ -171,6 +172,7 @@ final class WorkerCommand implements Callable<Integer> {
         // The worker's own logger keeps the original streams.
         LoggerFactory.getILoggerFactory();
         StandardStreams.replaceStreams();
+        LogRotation.startRotation();
         CompletableFuture<Boolean> notice = new CompletableFuture<>();
         Worker worker;
         try {

@@ -36,6 +36,7 @@ public final class MisbehavingJob implements Job {
         SHUTDOWN_HOOK,
         CHILD_PROCESS,
         SECRET_ON_INHERITED_STDOUT,
+        EXCESSIVE_INHERITED_STDOUT,
         ENDLESS_LOOP
     }
 
@@ -97,6 +98,14 @@ public final class MisbehavingJob implements Job {
             case CHILD_PROCESS -> runShell("sleep 600 & echo $! >" + control.resolve("child"));
             case SECRET_ON_INHERITED_STDOUT ->
                     new ProcessBuilder("printenv", "AWS_SECRET_ACCESS_KEY")
+                            .inheritIO()
+                            .start()
+                            .waitFor();
+            case EXCESSIVE_INHERITED_STDOUT ->
+                    new ProcessBuilder(
+                                    "sh",
+                                    "-c",
+                                    "yes $(printf %0999d 0) | head -n 60000; printf %01048570d 0; printenv AWS_SECRET_ACCESS_KEY; yes $(printf %0999d 0) | head -n 10000")
                             .inheritIO()
                             .start()
                             .waitFor();
