@@ -20,10 +20,10 @@ print_redaction_script() {
 }
 
 # Copies stdin to stdout through the sed script $1, in a detached process that ends with its input.
-# The script is no argument of any process. If sed fails, as on a full disk, the rest of the current
+# The script is no argument of any process. If sed is killed, the rest of the current
 # line is dropped and another sed continues. sed buffers a whole line, so CR becomes LF, and cut
 # ends a line after max_line_bytes and marks it with a CR. Only the start of such a line is kept,
-# because its end can be a part of a secret.
+# because its end can be a part of a secret. After a failed write, as on a full disk, another cat continues.
 start_filter() {
   local truncation='/\r/s/^\(.\{200\}\).*/\1 [truncated]/'
   trap '' HUP INT QUIT TERM
@@ -31,7 +31,7 @@ start_filter() {
   SPOTLINE_SED_SCRIPT=$1$'\n'$truncation LC_ALL=C exec setsid --fork bash -c '
     until stdbuf -o0 tr "\r" "\n" | stdbuf -oL cut "$@" | stdbuf -oL sed -f <(echo "$SPOTLINE_SED_SCRIPT"); do
       while read -r -n 65536 || exit; ((${#REPLY} == 65536)); do :; done
-    done' bash --bytes="1-$max_line_bytes,$((max_line_bytes + 1))" --output-delimiter=$'\r'
+    done | until cat; do :; done' bash --bytes="1-$max_line_bytes,$((max_line_bytes + 1))" --output-delimiter=$'\r'
 }
 
 # Redirects this shell's stdout and stderr through filters, and makes its exit wait for them.
