@@ -19,9 +19,12 @@ import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -123,6 +126,41 @@ public final class AttemptSplitter {
         }
         waitingStages.clear();
         network = copyCosts.estimateCost();
+        Map<Long, List<JobRun>> jobsByOwnerId =
+                jobs.stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        JobRun::getJvmOwnerId,
+                                        LinkedHashMap::new,
+                                        Collectors.toList()));
+        long levelMicros = Long.MAX_VALUE;
+        for (List<JobRun> ownerJobs : jobsByOwnerId.values()) {
+            levelMicros = Math.min(levelMicros, balanceJobs(ownerJobs, backlogPriority));
+        }
+        long intervalMicros =
+                backlogPriority != TaskDispatcher.NO_PRIORITY
+                        ? Math.max(
+                                4 * MIN_SCAN_INTERVAL_MICROS,
+                                2 * fleet.scaleInterval(SCAN_INTERVAL_MICROS_PER_SLOT))
+                        : MIN_SCAN_INTERVAL_MICROS;
+        if (levelMicros != Long.MAX_VALUE) {
+            intervalMicros = (long) (LOOKAHEAD_FRACTION / 2 * (double) levelMicros);
+        }
+        nextScanMicros =
+                nowMicros
+                        + Math.max(
+                                fleet.scaleInterval(SCAN_INTERVAL_MICROS_PER_SLOT),
+                                Math.clamp(
+                                        intervalMicros,
+                                        MIN_SCAN_INTERVAL_MICROS,
+                                        Math.max(
+                                                MAX_SCAN_INTERVAL_MICROS,
+                                                fleet.scaleInterval(
+                                                        MAX_SCAN_INTERVAL_MICROS_PER_SLOT))));
+    }
+
+    /** Balances {@code jobs}, which share their JVMs, and returns the earliest common end. */
+    private long balanceJobs(List<JobRun> jobs, long backlogPriority) {
         List<Candidate> rebuilds = new ArrayList<>();
         List<Candidate> firstRuns = new ArrayList<>();
         List<AttemptForecast> requests = new ArrayList<>();
@@ -139,41 +177,22 @@ public final class AttemptSplitter {
                 }
             }
         }
-        long intervalMicros =
-                backlogPriority != TaskDispatcher.NO_PRIORITY
-                        ? Math.max(
-                                4 * MIN_SCAN_INTERVAL_MICROS,
-                                2 * fleet.scaleInterval(SCAN_INTERVAL_MICROS_PER_SLOT))
-                        : MIN_SCAN_INTERVAL_MICROS;
-        if (rebuilds.size() + firstRuns.size() > 0) {
-            long levelMicros = Long.MAX_VALUE;
-            for (Resources demand :
-                    Stream.concat(rebuilds.stream(), firstRuns.stream())
-                            .map(Candidate::getDemand)
-                            .distinct()
-                            .toList()) {
-                levelMicros =
-                        Math.min(
-                                levelMicros,
-                                balanceDemand(
-                                        rebuilds,
-                                        firstRuns,
-                                        demand,
-                                        listBusyMicros(jobs, demand, requests)));
-            }
-            intervalMicros = (long) (LOOKAHEAD_FRACTION / 2 * (double) levelMicros);
+        long levelMicros = Long.MAX_VALUE;
+        for (Resources demand :
+                Stream.concat(rebuilds.stream(), firstRuns.stream())
+                        .map(Candidate::getDemand)
+                        .distinct()
+                        .toList()) {
+            levelMicros =
+                    Math.min(
+                            levelMicros,
+                            balanceDemand(
+                                    rebuilds,
+                                    firstRuns,
+                                    demand,
+                                    listBusyMicros(jobs, demand, requests)));
         }
-        nextScanMicros =
-                nowMicros
-                        + Math.max(
-                                fleet.scaleInterval(SCAN_INTERVAL_MICROS_PER_SLOT),
-                                Math.clamp(
-                                        intervalMicros,
-                                        MIN_SCAN_INTERVAL_MICROS,
-                                        Math.max(
-                                                MAX_SCAN_INTERVAL_MICROS,
-                                                fleet.scaleInterval(
-                                                        MAX_SCAN_INTERVAL_MICROS_PER_SLOT))));
+        return levelMicros;
     }
 
     /** Balances the candidates that have {@code demand}, and returns the earliest common end. */

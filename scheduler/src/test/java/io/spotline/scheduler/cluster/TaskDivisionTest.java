@@ -55,7 +55,7 @@ class TaskDivisionTest {
         cluster.addWorker(1, 1);
         cluster.addWorker(2, 1);
         cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
-        Lease head = cluster.leases.getFirst();
+        Lease head = cluster.leases.getLast();
         cluster.startTask(head);
         WorkerEvent.Builder event = WorkerEvent.newBuilder();
         event.setProgress(
@@ -111,6 +111,24 @@ class TaskDivisionTest {
         assertThat(message.getFirstPosition()).isEqualTo(firstPosition);
         assertThat(message.getPieces().getPieceIdsList()).containsExactly(expectedIds);
         assertThat(message.getComputeMicros()).isEqualTo(expectedIds.length * PIECE_MICROS);
+    }
+
+    @Test
+    void dividesATaskWhileAnotherJobRunsInADedicatedJvm() {
+        long dedicatedJobId = 99;
+        ScriptedCluster mixedCluster = new ScriptedCluster();
+        mixedCluster.submitChain(
+                dedicatedJobId, 2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        // With an idle worker of its own, the dedicated job takes no further one.
+        for (long workerId = 3; workerId <= 4; workerId++) {
+            mixedCluster.registerWorker(
+                    mixedCluster.createRegistration(workerId, 1).setJvmOwnerJobId(dedicatedJobId));
+        }
+        mixedCluster.startTask(mixedCluster.leases.getFirst());
+
+        startLongTask(mixedCluster);
+
+        assertThat(mixedCluster.splitRequests).anyMatch(request -> request.getPartCount() > 0);
     }
 
     @Test
