@@ -4,6 +4,7 @@ package io.spotline.scheduler;
  * The settings of one leader's scheduler.
  *
  * @param leaderEpoch positive, below 2^27, and higher than that of every earlier leader
+ * @param idCounterSeed selects the first value of the counter in attempt and transfer ids
  * @param minWorkerCount jobs without their own setting stall below this number of workers
  * @param registrationGraceMicros the time for which a new leader with unfinished jobs waits for the
  *     previous leader's workers to register before it treats their partitions as lost; extended
@@ -15,6 +16,7 @@ package io.spotline.scheduler;
  */
 public record SchedulerConfig(
         long leaderEpoch,
+        long idCounterSeed,
         int minWorkerCount,
         long registrationGraceMicros,
         long tickMicros,
@@ -24,6 +26,7 @@ public record SchedulerConfig(
     /** Creates the settings of a real cluster. */
     public SchedulerConfig(
             long leaderEpoch,
+            long idCounterSeed,
             int minWorkerCount,
             long registrationGraceMicros,
             long tickMicros,
@@ -31,6 +34,7 @@ public record SchedulerConfig(
             AutoscalingConfig autoscaling) {
         this(
                 leaderEpoch,
+                idCounterSeed,
                 minWorkerCount,
                 registrationGraceMicros,
                 tickMicros,
@@ -48,6 +52,7 @@ public record SchedulerConfig(
             long accountingIntervalMicros) {
         this(
                 leaderEpoch,
+                0,
                 minWorkerCount,
                 registrationGraceMicros,
                 tickMicros,

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -108,6 +109,7 @@ final class Leader {
         SchedulerConfig config =
                 new SchedulerConfig(
                         leaderEpoch,
+                        ThreadLocalRandom.current().nextLong(),
                         context.minWorkerCount(),
                         // Workers leave a silent leader after their own timeout, normally the same.
                         TimeUnit.MICROSECONDS.convert(context.workerTimeout()) * 5 / 4,

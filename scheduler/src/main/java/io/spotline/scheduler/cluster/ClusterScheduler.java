@@ -78,7 +78,7 @@ public final class ClusterScheduler implements Scheduler {
 
     public ClusterScheduler(SchedulerConfig config) {
         this.config = config;
-        outbox = new Outbox(config.leaderEpoch());
+        outbox = new Outbox(config.leaderEpoch(), config.idCounterSeed());
         components = new SchedulerComponents(config, jobsById, outbox);
         reconciler = new ComputeReconciler(jobsById, components.ledger, outbox);
     }

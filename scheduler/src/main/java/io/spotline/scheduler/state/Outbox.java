@@ -20,7 +20,17 @@ public final class Outbox {
     private long nowMicros;
 
     public Outbox(long leaderEpoch) {
-        lastId = leaderEpoch << ID_COUNTER_BITS;
+        this(leaderEpoch, 0);
+    }
+
+    /**
+     * {@code idCounterSeed} starts the counter in the lower half of its range. Ids name the objects
+     * of outputs, and a cluster that is restored from a backup repeats a {@code leaderEpoch}.
+     */
+    public Outbox(long leaderEpoch, long idCounterSeed) {
+        lastId =
+                (leaderEpoch << ID_COUNTER_BITS)
+                        + Math.floorMod(idCounterSeed, 1L << (ID_COUNTER_BITS - 1));
     }
 
     public long getNowMicros() {

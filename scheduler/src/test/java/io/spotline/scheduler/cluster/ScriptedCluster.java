@@ -101,7 +101,8 @@ final class ScriptedCluster {
 
     private Scheduler createScheduler() {
         return new ClusterScheduler(
-                new SchedulerConfig(leaderEpoch, 1, GRACE_MICROS, 10_000, 1_000_000, autoscaling));
+                new SchedulerConfig(
+                        leaderEpoch, 0, 1, GRACE_MICROS, 10_000, 1_000_000, autoscaling));
     }
 
     /** Starts a scheduler from the committed records. No worker is registered with it. */

@@ -115,6 +115,7 @@ final class SimulatedLeader {
                 schedulerFactory.apply(
                         new SchedulerConfig(
                                 ++leaderEpoch,
+                                0,
                                 1,
                                 EventQueue.toMicros(cluster.control.registrationGraceSeconds()),
                                 tickMicros,
