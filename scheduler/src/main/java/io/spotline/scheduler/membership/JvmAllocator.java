@@ -13,11 +13,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +64,7 @@ public final class JvmAllocator {
     /** Empty while no job needs a dedicated JVM and no worker has one. */
     private final Map<Long, Member> membersByWorkerId = new LinkedHashMap<>();
 
-    private final Map<Long, Demand> demandsByOwnerId = new HashMap<>();
+    private final Map<DemandKey, Demand> demandsByKey = new HashMap<>();
     private final Set<Long> waitingJobIds = new HashSet<>();
     private boolean isActive;
     private long nextScanMicros;
@@ -70,6 +72,9 @@ public final class JvmAllocator {
 
     /** A registered or restarting worker, with the owner that its JVM has or will have. */
     private record Member(WorkerState worker, long ownerId, long lastSeenMicros) {}
+
+    /** The jobs of {@code ownerId} with at least {@code minPriority}. */
+    private record DemandKey(long ownerId, int minPriority) {}
 
     private record Demand(int workerCount, long timeMicros) {}
 
@@ -158,14 +163,19 @@ public final class JvmAllocator {
         updateMembers();
         fleet.hasRestartingWorker = countRestartingWorkers() > 0;
         Map<Long, Group> groups = createGroups();
-        demandsByOwnerId.keySet().retainAll(groups.keySet());
+        demandsByKey
+                .keySet()
+                .retainAll(
+                        jobsById.values().stream()
+                                .map(job -> new DemandKey(job.getJvmOwnerId(), job.getPriority()))
+                                .toList());
         waitingJobIds.retainAll(jobsById.keySet());
         if (groups.size() == 1
                 && !fleet.hasRestartingWorker
                 && fleet.getWorkers().stream().allMatch(worker -> worker.jvmOwnerJobId == SHARED)) {
             isActive = false;
             membersByWorkerId.clear();
-            demandsByOwnerId.clear();
+            demandsByKey.clear();
             return;
         }
         List<Group> rankedGroups =
@@ -189,6 +199,7 @@ public final class JvmAllocator {
             }
         }
         rankedGroups.forEach(group -> exchangeIneligibleWorker(group, rankedGroups));
+        rankedGroups.forEach(group -> exchangeSmallWorker(group, rankedGroups));
         groups.values().forEach(group -> exchangeFailedWorker(group, groups.values()));
     }
 
@@ -242,9 +253,18 @@ public final class JvmAllocator {
         }
         // A broken worker is the least loaded, but would be of no use to its next owner.
         Comparator<WorkerState> donationOrder =
-                Comparator.comparing(this::hasFailedAnyJob).thenComparingInt(worker -> worker.load);
+                Comparator.comparing(this::hasFailedAnyJob)
+                        .thenComparingLong(JvmAllocator::findMaxPriority)
+                        .thenComparingInt(worker -> worker.load);
         groups.values().forEach(group -> group.workers.sort(donationOrder));
         return groups;
+    }
+
+    private static long findMaxPriority(WorkerState worker) {
+        return worker.attemptsById.values().stream()
+                .mapToLong(attempt -> attempt.task.stage.job.getPriority())
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     private boolean hasFailedAnyJob(WorkerState worker) {
@@ -257,17 +277,20 @@ public final class JvmAllocator {
      * youngest groups wait.
      */
     private void assignTargets(List<Group> rankedGroups) {
-        Map<Long, List<Group>> groupsByPriority = new LinkedHashMap<>();
+        Map<Integer, Set<Group>> groupsByPriority = new TreeMap<>(Comparator.reverseOrder());
         for (Group group : rankedGroups) {
-            if (!group.jobs.isEmpty()) {
-                group.demandCount = updateDemand(group);
+            for (JobRun job : group.jobs) {
                 groupsByPriority
-                        .computeIfAbsent(group.getPriority(), _ -> new ArrayList<>())
+                        .computeIfAbsent(job.getPriority(), _ -> new LinkedHashSet<>())
                         .add(group);
             }
         }
         int remainingCount = membersByWorkerId.size();
-        for (List<Group> unsatisfiedGroups : groupsByPriority.values()) {
+        for (Map.Entry<Integer, Set<Group>> entry : groupsByPriority.entrySet()) {
+            Set<Group> unsatisfiedGroups = entry.getValue();
+            unsatisfiedGroups.forEach(
+                    group -> group.demandCount = updateDemand(group, entry.getKey()));
+            unsatisfiedGroups.removeIf(group -> group.targetCount >= group.demandCount);
             while (remainingCount > 0 && !unsatisfiedGroups.isEmpty()) {
                 for (Group group : unsatisfiedGroups) {
                     if (remainingCount-- > 0) {
@@ -280,17 +303,48 @@ public final class JvmAllocator {
     }
 
     /** An expired peak falls to twice the estimate, to which a saturated group would grow again. */
-    private int updateDemand(Group group) {
+    private int updateDemand(Group group, int minPriority) {
         long nowMicros = outbox.getNowMicros();
-        int estimate = estimateDemand(group);
-        Demand peak = demandsByOwnerId.get(group.ownerId);
+        List<JobRun> jobs =
+                group.jobs.stream().filter(job -> job.getPriority() >= minPriority).toList();
+        int estimate = estimateDemand(group, jobs);
+        DemandKey key = new DemandKey(group.ownerId, minPriority);
+        Demand peak = demandsByKey.get(key);
         if (peak == null || 2L * estimate >= peak.workerCount()) {
             peak = new Demand(Math.max(estimate, peak == null ? 0 : peak.workerCount()), nowMicros);
         } else if (nowMicros - peak.timeMicros() > PEAK_RETENTION_MICROS) {
             peak = new Demand(2 * estimate, nowMicros);
         }
-        demandsByOwnerId.put(group.ownerId, peak);
-        return peak.workerCount();
+        demandsByKey.put(key, peak);
+        return Math.min(peak.workerCount(), countUsableWorkers(jobs));
+    }
+
+    /** Returns a limit on the workers of {@code jobs}, of which their commands need large ones. */
+    private int countUsableWorkers(List<JobRun> jobs) {
+        List<StageRun> commands = streamActiveCommands(jobs).toList();
+        if (commands.isEmpty()) {
+            return Integer.MAX_VALUE;
+        }
+        long otherTaskCount =
+                jobs.stream()
+                        .flatMap(
+                                job ->
+                                        Stream.concat(
+                                                job.runnableStages.stream(),
+                                                job.runningStages.stream()))
+                        .distinct()
+                        .filter(stage -> !stage.demand.isHeavy())
+                        .mapToLong(
+                                stage ->
+                                        stage.lineage.runnableRanks.cardinality()
+                                                + stage.attempts.size())
+                        .sum();
+        long largeCount =
+                membersByWorkerId.values().stream()
+                        .filter(member -> commands.stream().anyMatch(member.worker()::canHoldTask))
+                        .count();
+        // Each of the other tasks needs an idle slot to be divided.
+        return Math.clamp(largeCount + 2 * otherTaskCount, 0, Integer.MAX_VALUE);
     }
 
     private void logWaitingJobs(Group group) {
@@ -306,12 +360,12 @@ public final class JvmAllocator {
         }
     }
 
-    /** Returns the number of workers that the group's jobs could use now. */
-    private int estimateDemand(Group group) {
-        int load = group.jobs.stream().mapToInt(job -> job.load).sum();
+    /** Returns the number of workers that {@code jobs} of {@code group} could use now. */
+    private int estimateDemand(Group group, List<JobRun> jobs) {
+        int load = jobs.stream().mapToInt(job -> job.load).sum();
         long taskCount =
                 load
-                        + group.jobs.stream()
+                        + jobs.stream()
                                 .flatMap(job -> job.runnableStages.stream())
                                 .mapToLong(stage -> stage.lineage.runnableRanks.cardinality())
                                 .sum();
@@ -325,9 +379,16 @@ public final class JvmAllocator {
     }
 
     private void moveWorkers(Group donor, Group recipient, int workerCount) {
+        if (workerCount <= 0) {
+            return;
+        }
+        Comparator<WorkerState> sizeOrder =
+                Comparator.comparing((WorkerState worker) -> !canHoldCommand(worker, recipient))
+                        .thenComparing(worker -> canHoldCommand(worker, donor));
         long restartingCount = countRestartingWorkers();
         double restartingLimit = MAX_RESTARTING_FRACTION * membersByWorkerId.size();
-        for (WorkerState worker : donor.workers.stream().limit(Math.max(0, workerCount)).toList()) {
+        for (WorkerState worker :
+                donor.workers.stream().sorted(sizeOrder).limit(workerCount).toList()) {
             if (restartingCount++ >= restartingLimit && worker.storedBytes > 0) {
                 return;
             }
@@ -363,7 +424,7 @@ public final class JvmAllocator {
             return;
         }
         Optional<StageRun> stage =
-                streamActiveCommands(group)
+                streamActiveCommands(group.jobs)
                         .filter(command -> countEligibleWorkers(group, command) == 0)
                         .findFirst();
         Optional<WorkerState> spareWorker =
@@ -386,13 +447,45 @@ public final class JvmAllocator {
         }
     }
 
-    private static Stream<StageRun> streamActiveCommands(Group group) {
-        return group.jobs.stream()
+    /**
+     * Exchanges a worker that is too small for the commands of {@code group} for a large one that
+     * no command uses.
+     */
+    private void exchangeSmallWorker(Group group, List<Group> rankedGroups) {
+        Optional<WorkerState> smallWorker =
+                group.workers.stream()
+                        .filter(worker -> worker.load == 0 && !canHoldCommand(worker, group))
+                        .findFirst();
+        if (fleet.hasRestartingWorker || smallWorker.isEmpty()) {
+            return;
+        }
+        for (Group donor : rankedGroups.reversed()) {
+            for (WorkerState worker : donor.workers) {
+                if (canHoldCommand(worker, group)
+                        && !canHoldCommand(worker, donor)
+                        && !hasFailedAnyJob(worker)
+                        && donor.getPriority() <= group.getPriority()) {
+                    if (prepareMove(worker, donor, group)) {
+                        moveWorker(worker, donor, group);
+                        moveWorker(smallWorker.get(), group, donor);
+                    }
+                    return;
+                }
+            }
+        }
+    }
+
+    private static Stream<StageRun> streamActiveCommands(List<JobRun> jobs) {
+        return jobs.stream()
                 .flatMap(job -> job.heavyStages.stream())
                 .filter(
                         stage ->
                                 !stage.lineage.runnableRanks.isEmpty()
                                         || !stage.attempts.isEmpty());
+    }
+
+    private static boolean canHoldCommand(WorkerState worker, Group group) {
+        return streamActiveCommands(group.jobs).anyMatch(worker::canHoldTask);
     }
 
     private long countEligibleWorkers(Group group, StageRun stage) {
@@ -401,7 +494,7 @@ public final class JvmAllocator {
 
     /** Returns whether {@code worker} is the only one of {@code group} for one of its commands. */
     private boolean isEssential(WorkerState worker, Group group) {
-        return streamActiveCommands(group)
+        return streamActiveCommands(group.jobs)
                 .anyMatch(
                         stage ->
                                 fleet.mayRunStage(worker, stage)

@@ -20,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker's id is its machine's number, plus {@link #ID_STEP} for each restart. */
 class DedicatedJvmTest {
@@ -275,5 +277,55 @@ class DedicatedJvmTest {
         }
 
         assertThat(cluster.findFailure()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "taskCount={0}")
+    @ValueSource(ints = {1, 100})
+    void ranksEachSharedJobAtItsOwnPriority(int taskCount) {
+        cluster.priority = 10;
+        startJobs(4, 1, 0);
+        submitJob(9, -5, 1000);
+        submitJob(NEW_JOB_ID, 5, taskCount);
+
+        requestJvm(NEW_JOB_ID);
+        endAttempts(NEW_JOB_ID);
+        endAttempts(9);
+        applyAssignments();
+
+        assertThat(countWorkers(NEW_JOB_ID)).isGreaterThanOrEqualTo(Math.min(2, taskCount));
+        assertThat(listLeases(OLD_JOB_ID)).map(Lease::workerId).containsExactly(1L);
+    }
+
+    @ParameterizedTest(name = "hasLargeWorker={0}")
+    @ValueSource(booleans = {false, true})
+    void dedicatesOnlyTheWorkersThatCanRunACommand(boolean hasLargeWorker) {
+        registerWorker(LARGE_MACHINE, 0, ProcessCrash.newBuilder());
+        cluster.priority = 1;
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(2).build());
+        startJobs(4, 100, 0);
+        cluster.resourcesByStageIndex.clear();
+        requestJvm(OLD_JOB_ID);
+        endAttempts(OLD_JOB_ID);
+        applyAssignments();
+        if (!hasLargeWorker) {
+            ownerIdsByWorkerId.remove(LARGE_MACHINE + ID_STEP);
+            cluster.removeWorker(LARGE_MACHINE + ID_STEP);
+        }
+
+        submitJob(NEW_JOB_ID, 0, 100);
+        for (int round = 0; round < 4; round++) {
+            applyAssignments();
+        }
+
+        assertThat(countWorkers(0)).isEqualTo(4);
+        assertThat(listLeases(OLD_JOB_ID).isEmpty()).isNotEqualTo(hasLargeWorker);
+    }
+
+    private void endAttempts(long jobId) {
+        listLeases(jobId)
+                .forEach(
+                        lease ->
+                                cluster.failTask(
+                                        lease, FailureKind.FAILURE_KIND_CANCELLED, "cancelled"));
     }
 }
