@@ -13,5 +13,8 @@ A worker cannot know how much a failed command needed. So one that needs most of
 The latter is open: `failsOversizedCommandWhileMostOfTheBudgetIsOccupied`. ENOSPC on the engine's own files, which include a command's stdout, never counts.
 A command that hides or translates the error's text still counts as failing.
 
-**Open:** a command that really fills the file system before the budget is reached, such as `dd`, is still retried without end. The copier of its stderr then gets ENOSPC too,
-which `TaskFailures.isExternal` excuses whatever the shortfall is.
+**Why that case stays open:** with 1 MiB free, `fallocate -l 2M` and `fallocate -l 200M` leave the same status, message and files. The first must stall, so no rule on that evidence can fail the second.
+A timeout would fail both. Once over half of the budget is free again, the oversized command fails its job.
+
+**An exhausted quota,** a lead of an independent tester (a model), counted as an ordinary I/O error, which fails a job. EDQUOT is now treated as ENOSPC; see `TaskFailuresTest`. It was not tried on a real quota.
+The free space shows a project quota, but no user's quota, so a command that exceeds the latter still counts as failing.

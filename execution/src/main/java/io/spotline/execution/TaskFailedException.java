@@ -6,9 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The failure of a task attempt, classified for the scheduler. */
 public final class TaskFailedException extends Exception {
-    /** The JDK has no exception class for ENOSPC, and a command reports it on its stderr. */
-    public static final String ENOSPC_MESSAGE = "No space left on device";
-
     private static final long serialVersionUID = 1L;
 
     private final FailureKind kind;
@@ -25,6 +22,14 @@ public final class TaskFailedException extends Exception {
                                 Secrets.redactText(
                                         JobFrames.removeLoaderName(failure.getStackTrace())))
                         .build();
+    }
+
+    /**
+     * The JDK has no exception class for ENOSPC or EDQUOT, and a command reports them on stderr.
+     */
+    public static boolean reportsFullDisk(String message) {
+        return message.contains("No space left on device")
+                || message.contains("Disk quota exceeded");
     }
 
     public FailureKind getKind() {

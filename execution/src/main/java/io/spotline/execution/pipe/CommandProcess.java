@@ -251,8 +251,7 @@ final class CommandProcess implements Closeable {
         try {
             checkCopier(errorCopier, "stderr");
         } catch (IOException exception) {
-            if (failure == null
-                    || !exception.toString().contains(TaskFailedException.ENOSPC_MESSAGE)) {
+            if (failure == null || !TaskFailedException.reportsFullDisk(exception.toString())) {
                 throw exception;
             }
             // The command may have filled the disk. The worker decides after deleting its files.

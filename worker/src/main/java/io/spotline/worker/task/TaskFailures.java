@@ -96,7 +96,7 @@ final class TaskFailures {
     }
 
     static boolean isOutOfSpace(TaskFailedException failure) {
-        return failure.getFailure().getMessage().contains(TaskFailedException.ENOSPC_MESSAGE);
+        return TaskFailedException.reportsFullDisk(failure.getFailure().getMessage());
     }
 
     static boolean isOutOfMemory(Throwable failure) {

@@ -24,6 +24,7 @@ class TaskFailuresTest {
                                         "s3://bucket/key", new IOException("403"))))
                 .isTrue();
         assertThat(isExternal(new IOException("No space left on device"))).isTrue();
+        assertThat(isExternal(new IOException("Disk quota exceeded"))).isTrue();
         assertThat(isExternal(new IOException("File name too long"))).isFalse();
     }
 }
