@@ -53,6 +53,13 @@ public interface FileSplit {
     }
 
     /**
+     * Reports that a header of this file defines {@code name}, such as {@code contig chr1}, as
+     * {@code value}. The job fails after it has read the source if a name that was reported with
+     * {@code isInLaterHeader} has two values.
+     */
+    default void reportDefinition(String name, String value, boolean isInLaterHeader) {}
+
+    /**
      * Returns whether release 0.3.0 or an earlier one started the job. Such a job must get the
      * records that its saved stages got, even where later releases have corrected them.
      */

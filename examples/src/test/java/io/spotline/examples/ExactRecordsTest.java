@@ -91,25 +91,76 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail("Only the first file's task knows the other files of the glob")
     void comparesALaterHeaderWithAnotherLaterFile() throws Exception {
         writeInput("a.sam", CONTIG + READ);
         assertLaterConflictIsRefused("b", "c");
+    }
+
+    @Test
+    void comparesTheLaterHeadersOfTwoFiles() throws Exception {
+        writeInput("a.sam", CONTIG + "@RG\tID:1\tSM:a\n" + READ);
+        String laterHeader = "@RG\tID:2\tSM:normal\n";
+        // First headers can differ in a read group, and a later header can repeat the first.
+        writeInput("b.sam", (CONTIG + "@RG\tID:1\tSM:b\n" + READ).repeat(2) + laterHeader + READ);
+        writeInput("c.sam", CONTIG + "@RG\tID:1\tSM:c\n" + READ + laterHeader + READ);
+        assertThat(readNames(new SamFormat())).hasSize(6);
+
+        writeInput("c.sam", CONTIG + READ + "@RG\tID:2\tSM:tumor\n" + READ);
+        assertThatThrownBy(() -> readNames(new SamFormat()))
+                .hasMessageContainingAll("read group 2", "b.sam", "c.sam", "SM:normal", "SM:tumor");
+        assertThat(readNames(new SamFormat().allowDifferentHeaders())).hasSize(6);
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.range(
+                                                                pipeline.load(
+                                                                                directory
+                                                                                        + "/*.sam",
+                                                                                new SamFormat())
+                                                                        .size())
+                                                        .map(String.class, number -> "row")))
+                .hasMessageContaining("read group 2");
+    }
+
+    private List<String> readNames(SamFormat format) throws Exception {
+        return readRecords(
+                pipeline ->
+                        pipeline.read(directory + "/*.sam", format)
+                                .map(String.class, read -> read.readName()));
+    }
+
+    @Test
+    void comparesAVcfHeaderThatDirectlyFollowsTheFirst() throws Exception {
+        writeInput("a.vcf", createVcf("c", 1));
+        writeInput("b.vcf", "##fileformat=VCFv4.2\n" + COLUMNS + "\n" + createVcf("other", 2));
+        writeInput("c.vcf", createVcf("other", 3));
+        assertThatThrownBy(
+                        () ->
+                                readRecords(
+                                        pipeline ->
+                                                pipeline.read(directory + "/*.vcf", new VcfFormat())
+                                                        .map(String.class, variant -> "row")))
+                .hasMessageContaining("contig other");
+    }
+
+    @Test
+    void refusesToMergeAReadOfALaterProgramWithAUsedId() throws Exception {
+        String program = "@PG\tID:bwa\tVN:1\n";
+        String taggedRead = READ.replace("\n", "\tPG:Z:bwa\n");
+        writeInput("normal.sam", CONTIG + program + taggedRead);
+
+        assertThat(mergeWithLaterHeader(program + taggedRead)).hasSize(4);
+        assertThat(mergeWithLaterHeader("@PG\tID:bwa\tVN:2\n")).hasSize(3);
+        assertThatThrownBy(() -> mergeWithLaterHeader("@PG\tID:bwa\tVN:2\n" + taggedRead))
+                .hasMessageContaining("PG:Z:bwa");
     }
 
     private void assertLaterConflictIsRefused(String concatenatedName, String otherName)
             throws IOException {
         writeInput(concatenatedName + ".sam", CONTIG + READ + "@SQ\tSN:other\tLN:6\n" + READ);
         writeInput(otherName + ".sam", CONTIG + "@SQ\tSN:other\tLN:5\n" + READ);
-        assertThatThrownBy(
-                        () ->
-                                readRecords(
-                                        pipeline ->
-                                                pipeline.read(directory + "/*.sam", new SamFormat())
-                                                        .map(
-                                                                String.class,
-                                                                read -> read.readName())))
-                .hasMessageContaining("contig other");
+        assertThatThrownBy(() -> readNames(new SamFormat())).hasMessageContaining("contig other");
     }
 
     @Test

@@ -4,40 +4,82 @@ import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that the headers of concatenated text files give each name one meaning. */
+/**
+ * Checks that the headers of concatenated text files give each name one meaning.
+ *
+ * <p>A split compares what a later header adds with the first header of the source's first file. It
+ * {@linkplain FileSplit#reportDefinition reports} it for the comparison with all other headers.
+ */
 final class HeaderDefinitions {
     /** A name to which records refer, such as {@code contig chr1}, and its meaning. */
-    record Definition(String name, String value) {}
-
-    private record Origin(String value, String fileDescription) {}
+    record Definition(String name, String value) {
+        static Definition describeContig(String contig, String length) {
+            return new Definition("contig " + contig, "length " + length);
+        }
+    }
 
     private final FileSplit split;
     private final Predicate<LineReader> isHeaderLine;
+    private final Predicate<LineReader> endsHeader;
     private final Function<LineReader, Optional<Definition>> findDefinition;
     private final Map<String, String> valuesByName = new HashMap<>();
-    private boolean hasReadRecord;
-    private @Nullable Map<String, Origin> originsByName;
+    private boolean isPastFirstHeader;
+    private @Nullable Map<String, String> firstHeaderValues;
+    private @Nullable Map<String, String> firstFileValues;
 
     HeaderDefinitions(
             FileSplit split,
             Predicate<LineReader> isHeaderLine,
+            Predicate<LineReader> endsHeader,
             Function<LineReader, Optional<Definition>> findDefinition) {
         this.split = split;
         this.isHeaderLine = isHeaderLine;
+        this.endsHeader = endsHeader;
         this.findDefinition = findDefinition;
     }
 
+    /**
+     * In the first split of the source's first file, compares the first headers of the other files,
+     * and reports the definitions that differ from those of this file's first header.
+     */
+    static void reportLaterFiles(
+            FileSplit split, HeaderReader<ReferenceSequences> reader, String formatName)
+            throws IOException {
+        List<FileSplit> files = split.listLaterFiles();
+        if (files.isEmpty()) {
+            return;
+        }
+        Set<Definition> firstDefinitions =
+                reader.readHeader(split.getWholeFile())
+                        .streamDefinitions()
+                        .collect(Collectors.toSet());
+        ReferenceSequences.compareFiles(
+                files,
+                reader,
+                formatName,
+                (file, header) ->
+                        header.streamDefinitions()
+                                .filter(definition -> !firstDefinitions.contains(definition))
+                                .forEach(
+                                        definition ->
+                                                file.reportDefinition(
+                                                        definition.name(),
+                                                        definition.value(),
+                                                        /* isInLaterHeader= */ false)));
+    }
+
     void markRecord() {
-        hasReadRecord = true;
+        isPastFirstHeader = true;
     }
 
     /**
@@ -47,6 +89,7 @@ final class HeaderDefinitions {
     void checkLine(LineReader lines) {
         Definition definition = findDefinition.apply(lines).orElse(null);
         if (definition == null) {
+            isPastFirstHeader |= endsHeader.test(lines);
             return;
         }
         if (!split.isWholeFile() && !valuesByName.containsKey(definition.name())) {
@@ -58,55 +101,56 @@ final class HeaderDefinitions {
                     "%.200s has %.200s, but %.200s in an earlier header line; read concatenated files separately or, if the job does not depend on their headers, use allowDifferentHeaders()"
                             .formatted(definition.name(), definition.value(), knownValue));
         }
-        if (hasReadRecord || !split.isFirst()) {
+        if (isPastFirstHeader || !split.isFirst()) {
             compareWithOtherFiles(lines, definition);
         }
     }
 
     private void compareWithOtherFiles(LineReader lines, Definition definition) {
-        if (originsByName == null) {
-            originsByName = readOtherFiles();
+        if (firstHeaderValues == null) {
+            firstHeaderValues = readFirstHeader(split.getWholeFile());
         }
-        Origin origin = originsByName.get(definition.name());
-        if (origin != null && !origin.value().equals(definition.value())) {
+        if (firstHeaderValues.containsKey(definition.name())) {
+            return;
+        }
+        split.findFirstFile().ifPresent(file -> compareWithFirstFile(lines, definition, file));
+        split.reportDefinition(definition.name(), definition.value(), /* isInLaterHeader= */ true);
+    }
+
+    private void compareWithFirstFile(
+            LineReader lines, Definition definition, FileSplit firstFile) {
+        if (firstFileValues == null) {
+            firstFileValues = readFirstHeader(firstFile);
+        }
+        String expectedValue = firstFileValues.getOrDefault(definition.name(), definition.value());
+        if (!expectedValue.equals(definition.value())) {
             throw lines.createException(
                     "%.200s has %.200s in this later header, but %.200s in %s; read concatenated files separately or, if the job does not depend on their headers, use allowDifferentHeaders()"
                             .formatted(
                                     definition.name(),
                                     definition.value(),
-                                    origin.value(),
-                                    origin.fileDescription()));
+                                    expectedValue,
+                                    firstFile.describeFile()));
         }
     }
 
-    /**
-     * Returns what the other files that the split knows define, and this file's first header does
-     * not.
-     */
-    private Map<String, Origin> readOtherFiles() {
-        Map<String, Origin> origins = new HashMap<>();
-        for (FileSplit file :
-                split.findFirstFile().map(List::of).orElseGet(split::listLaterFiles)) {
-            for (Definition definition : readFirstHeader(file)) {
-                origins.putIfAbsent(
-                        definition.name(), new Origin(definition.value(), file.describeFile()));
-            }
-        }
-        readFirstHeader(split.getWholeFile())
-                .forEach(definition -> origins.remove(definition.name()));
-        return origins;
-    }
-
-    private List<Definition> readFirstHeader(FileSplit file) {
-        List<Definition> definitions = new ArrayList<>();
+    /** Returns the values by name. */
+    private Map<String, String> readFirstHeader(FileSplit file) {
+        Map<String, String> values = new HashMap<>();
         try (LineReader lines = LineReader.open(file)) {
-            while (lines.readNonBlankLine() && isHeaderLine.test(lines)) {
-                findDefinition.apply(lines).ifPresent(definitions::add);
+            while (lines.readNonBlankLine()
+                    && isHeaderLine.test(lines)
+                    && !endsHeader.test(lines)) {
+                findDefinition
+                        .apply(lines)
+                        .ifPresent(
+                                definition ->
+                                        values.putIfAbsent(definition.name(), definition.value()));
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return definitions;
+        return values;
     }
 
     /**

@@ -5,19 +5,12 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
-import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.Pipeline;
-import io.spotline.genomics.HeaderDefinitions.Definition;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,18 +27,11 @@ public record MergedAlignments(SamHeader header, Dataset<SamRecord> records) {
                 .forEach((file, lines) -> newTagsByFile.put(file, merger.addLines(file, lines)));
         SamHeader header = merger.buildHeader();
         Map<String, String> valuesByName = new TreeMap<>();
-        parseDefinitions(header.getLines())
+        LaterHeaderCheck.parseDefinitions(header.getLines())
                 .forEach(definition -> valuesByName.put(definition.name(), definition.value()));
         return new MergedAlignments(
                 header,
                 pipeline.read(glob, new RenamingFormat(format, newTagsByFile, valuesByName)));
-    }
-
-    private static Stream<Definition> parseDefinitions(List<String> lines) {
-        return lines.stream()
-                .map(text -> new SamHeaderLine(text.stripTrailing()))
-                .filter(line -> line.hasType("SQ") || line.hasType("RG"))
-                .flatMap(line -> SamFormat.parseDefinition(line).stream());
     }
 
     /** {@code valuesByName} has the definitions of the merged header. */
@@ -70,44 +56,11 @@ public record MergedAlignments(SamHeader header, Dataset<SamRecord> records) {
             Emitter<SamRecord> renamingOutput =
                     record -> output.emit(renameTags(record, newTagsByTag));
             if (format instanceof SamFormat sam) {
-                Set<Definition> firstDefinitions = new HashSet<>();
-                sam.readRecords(
-                        split,
-                        lines -> checkHeaderLine(split, lines, firstDefinitions),
-                        renamingOutput);
+                LaterHeaderCheck check = new LaterHeaderCheck(split, valuesByName);
+                sam.readRecords(split, check::checkHeaderLine, renamingOutput);
+                check.checkProgramTags();
             } else {
                 format.readRecords(split, renamingOutput);
-            }
-        }
-
-        /**
-         * Only the file's first header was merged and renamed, so a later line must agree with the
-         * result.
-         *
-         * @param firstDefinitions caches those of the first header
-         */
-        private void checkHeaderLine(
-                FileSplit split, LineReader lines, Set<Definition> firstDefinitions) {
-            Definition definition = SamFormat.findDefinition(lines).orElse(null);
-            if (definition == null) {
-                return;
-            }
-            String mergedValue = valuesByName.getOrDefault(definition.name(), definition.value());
-            if (mergedValue.equals(definition.value())) {
-                return;
-            }
-            if (firstDefinitions.isEmpty()) {
-                try {
-                    parseDefinitions(format.readHeader(split.getWholeFile()))
-                            .forEach(firstDefinitions::add);
-                } catch (IOException exception) {
-                    throw new UncheckedIOException(exception);
-                }
-            }
-            if (!firstDefinitions.contains(definition)) {
-                throw lines.createException(
-                        "%.200s has %.200s in this later header, but %.200s in the merged header; pass concatenated files to MergedAlignments separately"
-                                .formatted(definition.name(), definition.value(), mergedValue));
             }
         }
 

@@ -2,18 +2,23 @@ package io.spotline.genomics;
 
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.genomics.HeaderDefinitions.Definition;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * The contig lengths of a header. Records name their contigs, so headers may list other contigs or
- * another order; one name with two lengths means that positions refer to different assemblies.
+ * The contig lengths and read groups of a header. Records name their contigs, so headers may list
+ * other contigs or another order; one name with two lengths means that positions refer to different
+ * assemblies.
  */
 final class ReferenceSequences {
     private static final int MAX_CONCURRENT_READS = 16;
@@ -23,6 +28,7 @@ final class ReferenceSequences {
     private record Origin(long length, FileSplit file) {}
 
     private final Map<String, Long> lengthsByContig = new HashMap<>();
+    private final List<Definition> readGroups = new ArrayList<>();
 
     /** Adds a contig; one whose {@code length} is not a positive integer is ignored. */
     void addContig(String contig, String length) {
@@ -39,6 +45,20 @@ final class ReferenceSequences {
         }
     }
 
+    void addReadGroup(Definition readGroup) {
+        readGroups.add(readGroup);
+    }
+
+    Stream<Definition> streamDefinitions() {
+        return Stream.concat(
+                readGroups.stream(),
+                lengthsByContig.entrySet().stream()
+                        .map(
+                                contig ->
+                                        Definition.describeContig(
+                                                contig.getKey(), contig.getValue().toString())));
+    }
+
     /** Returns 0 for an unknown length. */
     long getLength(String contig) {
         return lengthsByContig.getOrDefault(contig, 0L);
@@ -52,9 +72,20 @@ final class ReferenceSequences {
             FileSplit split, HeaderReader<ReferenceSequences> reader, String formatName)
             throws IOException {
         List<FileSplit> files = split.listLaterFiles();
-        if (files.size() < 2) {
-            return;
+        if (files.size() > 1) {
+            compareFiles(files, reader, formatName, (_, _) -> {});
         }
+    }
+
+    /**
+     * Compares the first headers of {@code files}, and passes them to {@code visitHeader} in order.
+     */
+    static void compareFiles(
+            List<FileSplit> files,
+            HeaderReader<ReferenceSequences> reader,
+            String formatName,
+            BiConsumer<FileSplit, ReferenceSequences> visitHeader)
+            throws IOException {
         Map<String, Origin> originsByContig = new HashMap<>();
         try {
             files.stream()
@@ -64,12 +95,14 @@ final class ReferenceSequences {
                                     MAX_CONCURRENT_READS,
                                     file -> Map.entry(file, readSmallHeader(reader, file))))
                     .forEachOrdered(
-                            header ->
-                                    header.getValue()
-                                            .orElseGet(
-                                                    () -> readReferences(reader, header.getKey()))
-                                            .addOrigins(
-                                                    header.getKey(), originsByContig, formatName));
+                            header -> {
+                                FileSplit file = header.getKey();
+                                ReferenceSequences references =
+                                        header.getValue()
+                                                .orElseGet(() -> readReferences(reader, file));
+                                references.addOrigins(file, originsByContig, formatName);
+                                visitHeader.accept(file, references);
+                            });
         } catch (UncheckedIOException exception) {
             throw exception.getCause();
         }

@@ -7,6 +7,7 @@ import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.TabFields;
+import io.spotline.genomics.HeaderDefinitions.Definition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
             FileSplit split, Consumer<LineReader> visitHeaderLine, Emitter<SamRecord> output)
             throws IOException {
         if (comparesHeaders) {
-            ReferenceSequences.compareLaterFiles(split, HEADER_READER, "SamFormat");
+            HeaderDefinitions.reportLaterFiles(split, HEADER_READER, "SamFormat");
         }
         Optional<FileSplit> firstFile = split.findFirstFile();
         if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
@@ -79,7 +80,8 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                             "SamFormat");
         }
         HeaderDefinitions definitions =
-                new HeaderDefinitions(split, SamFormat::isHeaderLine, SamFormat::findDefinition);
+                new HeaderDefinitions(
+                        split, SamFormat::isHeaderLine, _ -> false, SamFormat::findDefinition);
         readRecords(
                 split,
                 MANDATORY_COLUMN_COUNT,
@@ -98,33 +100,34 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                 output);
     }
 
-    static Optional<HeaderDefinitions.Definition> findDefinition(LineReader lines) {
+    static Optional<Definition> findDefinition(LineReader lines) {
         return Sequences.hasPrefix(lines, "@SQ\t") || Sequences.hasPrefix(lines, "@RG\t")
                 ? parseDefinition(new SamHeaderLine(lines.decodeLine().stripTrailing()))
                 : Optional.empty();
     }
 
-    /** {@code line} is an {@code @SQ} or {@code @RG} line. */
-    static Optional<HeaderDefinitions.Definition> parseDefinition(SamHeaderLine line) {
-        return line.hasType("SQ")
-                ? line.findValue("SN")
-                        .flatMap(
-                                name ->
-                                        line.findValue("LN")
-                                                .map(
-                                                        length ->
-                                                                new HeaderDefinitions.Definition(
-                                                                        "contig " + name,
-                                                                        "length " + length)))
-                : line.findValue("ID")
-                        .map(
-                                id ->
-                                        new HeaderDefinitions.Definition(
-                                                "read group " + id,
-                                                line.listFields().stream()
-                                                        .sorted()
-                                                        .toList()
-                                                        .toString()));
+    /** Returns empty unless {@code line} defines a contig, read group or program. */
+    static Optional<Definition> parseDefinition(SamHeaderLine line) {
+        if (line.hasType("SQ")) {
+            return line.findValue("SN")
+                    .flatMap(
+                            name ->
+                                    line.findValue("LN")
+                                            .map(
+                                                    length ->
+                                                            Definition.describeContig(
+                                                                    name, length)));
+        }
+        if (!line.hasType("RG") && !line.hasType("PG")) {
+            return Optional.empty();
+        }
+        String kind = line.hasType("RG") ? "read group " : "program ";
+        return line.findValue("ID")
+                .map(
+                        id ->
+                                new Definition(
+                                        kind + id,
+                                        line.listFields().stream().sorted().toList().toString()));
     }
 
     /** A string tag can end with a space. */
@@ -134,7 +137,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
     }
 
     /** A header line starts with '@' and a two-letter code. A read name can start with '@' too. */
-    private static boolean isHeaderLine(LineReader lines) {
+    static boolean isHeaderLine(LineReader lines) {
         return lines.startsWith('@')
                 && (lines.getLength() == 3
                         || (lines.getLength() > 3
@@ -142,7 +145,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                                         lines.getBuffer()[lines.getStart() + 3] & 0xFF)));
     }
 
-    private static List<String> readHeaderLines(FileSplit file) throws IOException {
+    static List<String> readHeaderLines(FileSplit file) throws IOException {
         List<String> headerLines = new ArrayList<>();
         try (LineReader lines = LineReader.open(file)) {
             while (lines.readNonBlankLine() && isHeaderLine(lines)) {
@@ -160,6 +163,9 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
             Matcher length = CONTIG_LENGTH.matcher(line);
             if (line.startsWith("@SQ\t") && name.find() && length.find()) {
                 references.addContig(name.group(1), length.group(1));
+            } else if (line.startsWith("@RG\t")) {
+                parseDefinition(new SamHeaderLine(line.stripTrailing()))
+                        .ifPresent(references::addReadGroup);
             }
         }
         return references;

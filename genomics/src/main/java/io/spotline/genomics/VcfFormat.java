@@ -70,7 +70,7 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
             throws IOException {
         VcfColumns header = HEADER_READER.readHeader(split.getWholeFile());
         if (comparesHeaders) {
-            ReferenceSequences.compareLaterFiles(
+            HeaderDefinitions.reportLaterFiles(
                     split, file -> HEADER_READER.readHeader(file).references(), "VcfFormat");
         }
         Optional<FileSplit> firstFile = split.findFirstFile();
@@ -81,7 +81,10 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
         int columnCount = header.columns().size();
         HeaderDefinitions definitions =
                 new HeaderDefinitions(
-                        split, lines -> lines.startsWith('#'), VcfFormat::findDefinition);
+                        split,
+                        lines -> lines.startsWith('#'),
+                        lines -> !VcfColumns.parseColumns(lines).isEmpty(),
+                        VcfFormat::findDefinition);
         readRecords(
                 split,
                 // Without samples, FORMAT describes nothing, and tools differ in writing it.
@@ -112,8 +115,8 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
                 .filter(contig -> contig.length() > 0)
                 .map(
                         contig ->
-                                new HeaderDefinitions.Definition(
-                                        "contig " + contig.name(), "length " + contig.length()));
+                                HeaderDefinitions.Definition.describeContig(
+                                        contig.name(), Long.toString(contig.length())));
     }
 
     /**

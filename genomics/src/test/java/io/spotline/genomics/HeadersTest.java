@@ -1,11 +1,14 @@
 package io.spotline.genomics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,31 @@ class HeadersTest {
             assertThat(InMemorySplit.readRecords(new SamFormat().includeHeader(), text, splitBytes))
                     .extracting(SamItem::header)
                     .containsExactly(header, null, laterHeader, null, laterHeader);
+        }
+    }
+
+    @Test
+    void findsAReadOfAConflictingLaterProgramAtEverySplitSize() throws IOException {
+        String read = formatLines("r 4 * 0 0 * * 0 0 A I");
+        String taggedRead = read.replace("\n", "\tPG:Z:bwa\n");
+        String first = formatLines("@PG ID:bwa VN:1") + taggedRead;
+        String later = formatLines("@HD VN:1.6|@PG ID:bwa VN:2|@CO note") + read + read;
+        for (int splitBytes : IntStream.range(1, 200).toArray()) {
+            checkLaterHeaders(first + later + first, splitBytes);
+            assertThatThrownBy(
+                            () -> checkLaterHeaders(first + later + taggedRead + first, splitBytes))
+                    .hasMessageContaining("PG:Z:bwa");
+        }
+    }
+
+    private static void checkLaterHeaders(String text, int splitBytes) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        for (int start = 0; start < bytes.length; start += splitBytes) {
+            InMemorySplit split =
+                    new InMemorySplit(bytes, start, Math.min(start + splitBytes, bytes.length));
+            LaterHeaderCheck check = new LaterHeaderCheck(split, Map.of("program bwa", "VN:0"));
+            new SamFormat().readRecords(split, check::checkHeaderLine, _ -> {});
+            check.checkProgramTags();
         }
     }
 

@@ -33,7 +33,8 @@ public final class SideOutputs {
         return graph.getCounterNamesCount() > 0
                 || graph.hasRejectsOutput()
                 || graph.getHasCommands()
-                || graph.getHasTsvColumns();
+                || graph.getHasTsvColumns()
+                || graph.getHasHeaderDefinitions();
     }
 
     /** Returns the sum of {@code parts}, which are in the order of their tasks and positions. */
@@ -41,6 +42,7 @@ public final class SideOutputs {
         Map<String, Long> counters = new TreeMap<>();
         List<RejectedRecord> records = new ArrayList<>();
         Map<String, Long> fileDigests = new TreeMap<>();
+        DefinitionSet definitions = new DefinitionSet();
         SideOutput.Builder sum = SideOutput.newBuilder();
         for (SideOutput part : parts) {
             if (part.hasTsvColumns()) {
@@ -49,6 +51,7 @@ public final class SideOutputs {
             ProgramVersions.addDigests(fileDigests, part.getFileDigestsMap());
             part.getCountersMap().forEach((name, value) -> counters.merge(name, value, Long::sum));
             records.addAll(part.getRejectedRecordsList());
+            part.getHeaderDefinitionsList().forEach(definitions::addDefinition);
         }
         counters.values().removeIf(value -> value == 0);
         // How the two groups interleave depends on the task's ranges, but the order of each does
@@ -57,6 +60,7 @@ public final class SideOutputs {
         return sum.putAllCounters(counters)
                 .putAllFileDigests(fileDigests)
                 .addAllRejectedRecords(records)
+                .addAllHeaderDefinitions(definitions.listDefinitions())
                 .build();
     }
 

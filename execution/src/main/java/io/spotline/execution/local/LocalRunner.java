@@ -10,11 +10,13 @@ import io.spotline.execution.partition.Compression;
 import io.spotline.execution.source.CommittedInputs;
 import io.spotline.execution.source.SplitPlanner;
 import io.spotline.protocol.BucketSample;
+import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.InputLimits;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.SourceSplits;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputSplit;
@@ -144,6 +146,7 @@ public final class LocalRunner {
         List<StageResult> results = new ArrayList<>();
         for (Stage stage : graph.getStagesList()) {
             results.add(new StageResult(stage.getName(), runStage(stage, results.size())));
+            checkHeaderDefinitions(results.getLast());
             if (graph.hasRejectsOutput()) {
                 checkRejectedRecordCount(results, graph.getRejectsOutput());
             }
@@ -158,6 +161,20 @@ public final class LocalRunner {
         }
         updateManifest(results);
         return results;
+    }
+
+    private static void checkHeaderDefinitions(StageResult result) throws TaskFailedException {
+        Optional<String> conflict =
+                DefinitionSet.findConflict(result.sumSideOutputs().getHeaderDefinitionsList());
+        if (conflict.isPresent()) {
+            throw new TaskFailedException(
+                    FailureKind.FAILURE_KIND_FATAL,
+                    Failure.newBuilder()
+                            .setMessage(conflict.get())
+                            .setStageName(result.name())
+                            .build(),
+                    null);
+        }
     }
 
     private static void checkRejectedRecordCount(List<StageResult> results, RejectsOutput output)

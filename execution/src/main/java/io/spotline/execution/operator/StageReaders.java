@@ -13,6 +13,7 @@ import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
 import io.spotline.execution.task.SegmentReader;
+import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
@@ -55,7 +56,7 @@ public final class StageReaders {
                                                 .createOperator(context, output)));
     }
 
-    private static boolean isBuiltIn(InputFormat<?> format) {
+    public static boolean isBuiltIn(InputFormat<?> format) {
         return format instanceof TextFormat
                 || format instanceof TsvFormat
                 || format instanceof CsvFormat;
@@ -182,6 +183,7 @@ public final class StageReaders {
         TaskContext task = context.task();
         InputSplit firstObject =
                 task.getTask().hasFirstObject() ? task.getTask().getFirstObject() : null;
+        SideOutputCollector sideOutput = task.getSideOutput();
         for (InputSplit split : task.getTask().getSplitsList()) {
             if (split.getIndexFile()) {
                 continue;
@@ -196,6 +198,9 @@ public final class StageReaders {
                         split,
                         firstObject,
                         task.getTask().getLaterObjectsList(),
+                        sideOutput == null || firstObject == null
+                                ? _ -> {}
+                                : sideOutput::addHeaderDefinition,
                         format,
                         task.getEnvironment(),
                         task.allowsBadRecords() ? context::rejectOrFail : null,

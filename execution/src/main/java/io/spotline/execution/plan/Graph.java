@@ -58,6 +58,9 @@ final class Graph {
     /** See {@code StageGraph.has_tsv_columns}. */
     boolean hasTsvColumns;
 
+    /** Whether the format of a source can call {@code FileSplit.reportDefinition}. */
+    boolean hasHeaderDefinitions;
+
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
     private final Set<String> outputNames = new HashSet<>();
@@ -181,7 +184,10 @@ final class Graph {
 
     /** Returns a graph with only the counters and the rejects output. */
     StageGraph getSideOutputDeclarations() {
-        StageGraph.Builder declarations = StageGraph.newBuilder().addAllCounterNames(counterNames);
+        StageGraph.Builder declarations =
+                StageGraph.newBuilder()
+                        .addAllCounterNames(counterNames)
+                        .setHasHeaderDefinitions(hasHeaderDefinitions);
         return (rejectsOutput == null ? declarations : declarations.setRejectsOutput(rejectsOutput))
                 .build();
     }

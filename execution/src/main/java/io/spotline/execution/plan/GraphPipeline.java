@@ -227,6 +227,8 @@ final class GraphPipeline implements Pipeline {
         if (glob.isBlank()) {
             throw new IllegalArgumentException("glob is empty");
         }
+        graph.hasHeaderDefinitions |=
+                !StageReaders.isBuiltIn(format) && !graph.formatVersion.usesLegacyRules();
         boolean isSplittable = format.isSplittable();
         Source source = Source.newBuilder().setGlob(glob).setSplittable(isSplittable).build();
         return graph.addDataset(

@@ -3,12 +3,14 @@ package io.spotline.execution.source;
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.SplitInputStream;
+import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A byte range of a stored object, as formats see it. */
@@ -19,6 +21,7 @@ record ObjectSplit(
         long memoryBudgetBytes,
         @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
         List<InputSplit> laterObjects,
+        Consumer<HeaderDefinition> definitionHandler,
         boolean usesLegacyRules)
         implements FileSplit {
     ObjectSplit(
@@ -26,18 +29,32 @@ record ObjectSplit(
             @Nullable InputSplit firstObject,
             TrackingOpener opener,
             long memoryBudgetBytes) {
-        this(split, firstObject, opener, memoryBudgetBytes, null, List.of(), false);
+        this(split, firstObject, opener, memoryBudgetBytes, null, List.of(), _ -> {}, false);
     }
 
     ObjectSplit withLegacyRules() {
         return new ObjectSplit(
-                split, firstObject, opener, memoryBudgetBytes, rejectHandler, laterObjects, true);
+                split,
+                firstObject,
+                opener,
+                memoryBudgetBytes,
+                rejectHandler,
+                laterObjects,
+                definitionHandler,
+                true);
     }
 
     /** Returns another range of the same object, whose bad records fail the task. */
     private ObjectSplit withRange(InputSplit range) {
         return new ObjectSplit(
-                range, firstObject, opener, memoryBudgetBytes, null, List.of(), usesLegacyRules);
+                range,
+                firstObject,
+                opener,
+                memoryBudgetBytes,
+                null,
+                List.of(),
+                definitionHandler,
+                usesLegacyRules);
     }
 
     @Override
@@ -99,8 +116,23 @@ record ObjectSplit(
                                         extendToWholeObject(object),
                                         null,
                                         opener,
-                                        /* memoryBudgetBytes= */ 0))
+                                        /* memoryBudgetBytes= */ 0,
+                                        null,
+                                        List.of(),
+                                        definitionHandler,
+                                        /* usesLegacyRules= */ false))
                 .toList();
+    }
+
+    @Override
+    public void reportDefinition(String name, String value, boolean isInLaterHeader) {
+        definitionHandler.accept(
+                HeaderDefinition.newBuilder()
+                        .setName(name)
+                        .setValue(value)
+                        .setFileUri(getFileUri())
+                        .setIsInLaterHeader(isInLaterHeader)
+                        .build());
     }
 
     /**

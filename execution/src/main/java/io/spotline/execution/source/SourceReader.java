@@ -5,6 +5,8 @@ import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskEnvironment;
+import io.spotline.protocol.DefinitionSet;
+import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
 import java.io.IOException;
@@ -15,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one split. */
@@ -45,7 +49,8 @@ public final class SourceReader {
             @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
             Emitter<T> output)
             throws IOException {
-        readSplit(split, firstObject, List.of(), format, environment, rejectHandler, output);
+        readSplit(
+                split, firstObject, List.of(), _ -> {}, format, environment, rejectHandler, output);
     }
 
     /**
@@ -55,6 +60,7 @@ public final class SourceReader {
             InputSplit split,
             @Nullable InputSplit firstObject,
             List<InputSplit> laterObjects,
+            Consumer<HeaderDefinition> definitionHandler,
             InputFormat<T> format,
             TaskEnvironment environment,
             @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
@@ -69,6 +75,7 @@ public final class SourceReader {
                         memoryBudgetBytes,
                         rejectHandler,
                         laterObjects,
+                        definitionHandler,
                         /* usesLegacyRules= */ false),
                 format,
                 output);
@@ -121,6 +128,7 @@ public final class SourceReader {
         List<InputSplit> laterObjects = new ArrayList<>(splits);
         laterObjects.removeIf(split -> split.getObjectLength() == 0);
         InputSplit firstObject = laterObjects.isEmpty() ? null : laterObjects.removeFirst();
+        DefinitionSet definitions = new DefinitionSet();
         for (InputSplit split : splits) {
             readRecords(
                     new ObjectSplit(
@@ -130,9 +138,14 @@ public final class SourceReader {
                             /* memoryBudgetBytes= */ 0,
                             null,
                             laterObjects,
+                            definitions::addDefinition,
                             /* usesLegacyRules= */ false),
                     format,
                     output);
+        }
+        Optional<String> conflict = DefinitionSet.findConflict(definitions.listDefinitions());
+        if (conflict.isPresent()) {
+            throw new MalformedRecordException(conflict.get());
         }
     }
 

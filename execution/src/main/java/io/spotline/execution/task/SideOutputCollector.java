@@ -5,6 +5,7 @@ import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
@@ -48,6 +49,7 @@ public final class SideOutputCollector {
     // Guarded by this.
     private final List<SideOutput> parts = new ArrayList<>();
     private final Map<String, Long> fileDigests = new HashMap<>();
+    private final DefinitionFilter definitionFilter = new DefinitionFilter();
     private int badRecordCount;
 
     /** Call on the task's thread. */
@@ -133,6 +135,18 @@ public final class SideOutputCollector {
         if (isInRange) {
             addPart(SideOutput.newBuilder().addRejectedRecords(record).build());
         }
+    }
+
+    public synchronized void addHeaderDefinition(HeaderDefinition definition) {
+        definitionFilter
+                .filterDefinition(definition)
+                .filter(_ -> isInRange)
+                .ifPresent(
+                        result ->
+                                addPart(
+                                        SideOutput.newBuilder()
+                                                .addHeaderDefinitions(result)
+                                                .build()));
     }
 
     synchronized void addPart(SideOutput part) {

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.progress;
 
+import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.ProgramVersions;
@@ -79,6 +80,11 @@ public final class JobProgress {
             } else if (!stage.progress.isCompletionProposed
                     && stage.isResolved()
                     && stage.results.count == stage.partitions.size()) {
+                checkHeaderDefinitions(stage);
+                if (job.isEnding) {
+                    proposeFailure(job);
+                    return;
+                }
                 markCompletionProposed(stage);
                 StageCompleted completion = describeCompletion(stage);
                 stage.results.sideOutput.adoptTotal(completion);
@@ -97,6 +103,21 @@ public final class JobProgress {
             job.setEnding(true);
             outbox.proposeRecord(
                     job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
+        }
+    }
+
+    private void checkHeaderDefinitions(StageRun stage) {
+        if (stage.plan.hasSource() && stage.job.submission.getGraph().getHasHeaderDefinitions()) {
+            DefinitionSet.findConflict(
+                            stage.results.sideOutput.sumResults().getHeaderDefinitionsList())
+                    .ifPresent(
+                            message ->
+                                    failJob(
+                                            stage.job,
+                                            Failure.newBuilder()
+                                                    .setMessage(message)
+                                                    .setStageName(stage.plan.getName())
+                                                    .build()));
         }
     }
 
@@ -261,7 +282,8 @@ public final class JobProgress {
                         .setMaxBucketBytes(stage.results.findMaxBucketBytes())
                         .addAllHeavyBuckets(stage.results.listHeavyBuckets());
         if (SideOutputs.isUsedBy(stage.job.submission.getGraph())) {
-            record.setSideOutput(stage.results.sideOutput.sumResults());
+            record.setSideOutput(
+                    stage.results.sideOutput.sumResults().toBuilder().clearHeaderDefinitions());
         }
         if (stage.job.submission.getGraph().getHasCommands()) {
             record.addAllProgramDigests(

@@ -175,6 +175,27 @@ class SideOutputSchedulingTest {
     }
 
     @Test
+    void failsASourceWhoseTasksReportConflictingHeaders() {
+        cluster.graphOptions = StageGraph.newBuilder().setHasHeaderDefinitions(true).build();
+        cluster.submitChain(2, 2, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        for (int taskIndex = 0; taskIndex < 2; taskIndex++) {
+            PartitionInfo.Builder result = createResult(findLease(0, taskIndex), 1);
+            result.getSideOutputBuilder()
+                    .addHeaderDefinitionsBuilder()
+                    .setName("contig c")
+                    .setValue("length " + taskIndex)
+                    .setFileUri("file" + taskIndex)
+                    .setIsInLaterHeader(taskIndex == 1);
+            finishTask(findLease(0, taskIndex), result);
+        }
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .startsWith(
+                        "file1: contig c has length 1 in a later header, but length 0 in file0");
+        assertThat(cluster.leases).isEmpty();
+    }
+
+    @Test
     void failsAsSoonAsTheTasksTogetherExceedTheLimit() {
         cluster.submitChain(2, 10, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         finishTask(findLease(0, 1), createResult(findLease(0, 1), 1, "b", "c"));
