@@ -5,7 +5,8 @@
 - Cause: Headers were sets of lines by type, and a `SamRecord` has the text of its tags, without widths.
 - Fix: Repeated comments stay, and so do the lines before the first `@SQ`. A job of an earlier release keeps its order.
   An independent tester (a model) found that the first fix had missed BAM input.
-- Tag widths cannot be kept: The output is a function of `SamRecord`s, and files that differ only in widths give equal records. Widths in `tags` would
-  make it invalid SAM text. A new component would break record patterns, and add a column to each TSV and Parquet output of `SamRecord`. All values are equal.
-- Cost: None.
-- Test: `ExactRecordsTest.keepsRepeatedComment`, `keepsOrderOfHeaderLines`
+- Tag widths: The field `SamRecord.tags` has the types of wider tags after the text, and its accessor omits them. Shuffles encode fields, whereas
+  job code and other outputs call accessors. `@ComparedByAccessor` keeps the types out of keys, so that `distinct` still merges a read's SAM and BAM copies.
+- Rejected: A new component would break record patterns and saved checkpoints, and add a column to TSV and Parquet outputs.
+- Cost: 3 bytes per wider tag, and 3 per such record, in shuffles.
+- Test: `ExactRecordsTest.keepsRepeatedComment`, `keepsOrderOfHeaderLines`, `keepsWidthOfIntegerTag`, `hidesWidthOfIntegerTagFromValuesAndKeys`

@@ -41,12 +41,12 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
     private static final String CONTIG = "@SQ\tSN:c\tLN:9\n";
     private static final String READ = "r\t0\tc\t1\t0\t1M\t*\t0\t0\tA\tI\n";
+    private static final String WIDE_TAG = "msi\1\0\0\0";
     private static final String COLUMNS = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO";
 
     record Cell(@Nullable String text) {}
@@ -336,24 +336,67 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail("SamRecord has the text of its tags, without widths")
     void keepsWidthOfIntegerTag() throws Exception {
-        String wideTag = "msi\1\0\0\0";
+        String file = writeBamWithWideTag();
+        Path output =
+                runJob(
+                        pipeline ->
+                                pipeline.read(file, new BamFormat())
+                                        .sortBy(Integer.class, SamRecord::position)
+                                        .map(
+                                                SamRecord.class,
+                                                read -> read.withTags("NM:i:2\t" + read.tags()))
+                                        .toFile("a")
+                                        .write(new BamOutput(SamHeader.parseHeader(CONTIG))));
+
+        assertThat(readGzip(output.resolve("a/a.bam"))).endsWith("NMC\2" + WIDE_TAG);
+    }
+
+    @Test
+    void hidesWidthOfIntegerTagFromValuesAndKeys() throws Exception {
+        record Reads(List<SamRecord> records) {}
+        String line = READ.strip() + "\tms:i:1";
+        String bam = writeBamWithWideTag();
+        String sam = writeInput("same.sam", CONTIG + line + "\n");
+
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.read(bam, new BamFormat())
+                                                .map(
+                                                        String.class,
+                                                        read ->
+                                                                String.join(
+                                                                        "|",
+                                                                        read.tags(),
+                                                                        read.findTag("ms"),
+                                                                        read.formatLine()))))
+                .containsExactly("ms:i:1|1|" + line);
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.read(bam, new BamFormat())
+                                                .union(pipeline.read(sam, new SamFormat()))
+                                                .map(Reads.class, read -> new Reads(List.of(read)))
+                                                .distinct()
+                                                .map(
+                                                        String.class,
+                                                        reads ->
+                                                                reads.records()
+                                                                        .getFirst()
+                                                                        .formatLine())))
+                .containsExactly(line);
+    }
+
+    private String writeBamWithWideTag() throws Exception {
         String content =
                 readGzip(writeBam(CONTIG + READ.strip() + "\tms:Z:abc\n"))
-                        .replace("msZabc\0", wideTag);
+                        .replace("msZabc\0", WIDE_TAG);
         Path file = directory.resolve("wide.bam");
         try (OutputStream stream = new GZIPOutputStream(Files.newOutputStream(file))) {
             stream.write(content.getBytes(ISO_8859_1));
         }
-        Path output =
-                runJob(
-                        pipeline ->
-                                pipeline.read(file.toString(), new BamFormat())
-                                        .toFile("a")
-                                        .write(new BamOutput(SamHeader.parseHeader(CONTIG))));
-
-        assertThat(readGzip(output.resolve("a/a.bam"))).contains(wideTag);
+        return file.toString();
     }
 
     @Test

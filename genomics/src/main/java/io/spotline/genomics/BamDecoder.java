@@ -21,6 +21,7 @@ final class BamDecoder {
     private final List<String> contigs;
     private final boolean usesLegacyRules;
     private final StringBuilder text = new StringBuilder();
+    private final StringBuilder integerTypes = new StringBuilder();
     private String cigar = "";
 
     BamDecoder(List<String> contigs, boolean usesLegacyRules) {
@@ -123,6 +124,7 @@ final class BamDecoder {
     /** Also replaces a placeholder {@link #cigar}: over 65,535 operations are stored in tag CG. */
     private String decodeTags(ByteBuffer bytes, int baseCount) {
         text.setLength(0);
+        integerTypes.setLength(0);
         while (bytes.hasRemaining()) {
             char first = decodeCharacter(bytes);
             char second = decodeCharacter(bytes);
@@ -136,9 +138,17 @@ final class BamDecoder {
                 text.append('\t');
             }
             text.append(first).append(second).append(':');
-            appendTagValue(bytes, type);
+            if ("cCsSiI".indexOf(type) < 0) {
+                appendTagValue(bytes, type);
+                continue;
+            }
+            long value = readInteger(bytes, type);
+            text.append("i:").append(value);
+            if (type != BamTagEncoder.chooseIntegerType(value) && !usesLegacyRules) {
+                integerTypes.append(first).append(second).append(type);
+            }
         }
-        return text.toString();
+        return SamRecord.attachIntegerTypes(text.toString(), integerTypes.toString());
     }
 
     private void appendTagValue(ByteBuffer bytes, char type) {
@@ -161,24 +171,29 @@ final class BamDecoder {
             }
             // Not in the specification, but htslib reads and writes it.
             case 'd' -> text.append("d:").append(bytes.getDouble());
-            default -> {
-                text.append(type == 'f' ? "f:" : "i:");
-                appendNumber(bytes, type);
-            }
+            case 'f' -> text.append("f:").append(bytes.getFloat());
+            default -> throw new IllegalArgumentException("unknown tag type " + (int) type);
         }
     }
 
     private void appendNumber(ByteBuffer bytes, char type) {
-        switch (type) {
-            case 'c' -> text.append(bytes.get());
-            case 'C' -> text.append(Byte.toUnsignedInt(bytes.get()));
-            case 's' -> text.append(bytes.getShort());
-            case 'S' -> text.append(Short.toUnsignedInt(bytes.getShort()));
-            case 'i' -> text.append(bytes.getInt());
-            case 'I' -> text.append(Integer.toUnsignedLong(bytes.getInt()));
-            case 'f' -> text.append(bytes.getFloat());
-            default -> throw new IllegalArgumentException("unknown tag type " + (int) type);
+        if (type == 'f') {
+            text.append(bytes.getFloat());
+        } else {
+            text.append(readInteger(bytes, type));
         }
+    }
+
+    private static long readInteger(ByteBuffer bytes, char type) {
+        return switch (type) {
+            case 'c' -> bytes.get();
+            case 'C' -> Byte.toUnsignedInt(bytes.get());
+            case 's' -> bytes.getShort();
+            case 'S' -> Short.toUnsignedInt(bytes.getShort());
+            case 'i' -> bytes.getInt();
+            case 'I' -> Integer.toUnsignedLong(bytes.getInt());
+            default -> throw new IllegalArgumentException("unknown tag type " + (int) type);
+        };
     }
 
     /** Decodes {@code length} bytes and skips their terminating NUL. */

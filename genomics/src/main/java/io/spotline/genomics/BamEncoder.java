@@ -154,7 +154,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         }
         appendBases(record.bases(), baseCount);
         appendQualities(record, baseCount);
-        tags.appendTags(record.tags());
+        tags.appendTags(record.tags(), record.getIntegerTypes());
         if (hasLongCigar) {
             buffer.putBytes("CGBI".getBytes(UTF_8));
             buffer.putInt(operationCount);

@@ -25,12 +25,12 @@ final class BamTagEncoder {
         this.readGroupIds = readGroupIds;
     }
 
-    void appendTags(String tags) {
+    void appendTags(String tags, String integerTypes) {
         byte[] text = tags.getBytes(UTF_8);
         for (int start = 0; start < text.length; ) {
             int end = ByteArrays.findByte(text, start, text.length, (byte) '\t');
             try {
-                appendTag(text, start, end);
+                appendTag(text, start, end, integerTypes);
             } catch (IllegalArgumentException exception) {
                 throw new MalformedRecordException(
                         "tag \"%.80s\" %s"
@@ -40,7 +40,7 @@ final class BamTagEncoder {
         }
     }
 
-    private void appendTag(byte[] text, int start, int end) {
+    private void appendTag(byte[] text, int start, int end, String integerTypes) {
         int valueStart = start + VALUE_OFFSET;
         if (valueStart > end || text[start + 2] != ':' || text[start + 4] != ':') {
             throw new IllegalArgumentException("does not have the form NM:i:0");
@@ -51,7 +51,8 @@ final class BamTagEncoder {
         switch (type) {
             case 'i', 'I' -> {
                 long value = parseInteger(text, valueStart, end);
-                char integerType = chooseIntegerType(value);
+                char integerType =
+                        findIntegerType(text[start], text[start + 1], value, integerTypes);
                 buffer.putByte(integerType);
                 appendInteger(integerType, value);
             }
@@ -126,26 +127,49 @@ final class BamTagEncoder {
         buffer.setInt(countOffset, count);
     }
 
-    private static char chooseIntegerType(long value) {
+    /**
+     * Returns the tag's type in {@link SamRecord#getIntegerTypes} if {@code value} still fits it.
+     */
+    private static char findIntegerType(byte first, byte second, long value, String integerTypes) {
+        for (int index = 0; index + 2 < integerTypes.length(); index += 3) {
+            char type = integerTypes.charAt(index + 2);
+            if (integerTypes.charAt(index) == first
+                    && integerTypes.charAt(index + 1) == second
+                    && fitsType(type, value)) {
+                return type;
+            }
+        }
+        return chooseIntegerType(value);
+    }
+
+    /** Returns the smallest type, which htslib gives to a tag of a SAM line. */
+    static char chooseIntegerType(long value) {
         if (value < 0) {
             return value >= Byte.MIN_VALUE ? 'c' : value >= Short.MIN_VALUE ? 's' : 'i';
         }
         return value <= 0xFF ? 'C' : value <= 0xFFFF ? 'S' : 'I';
     }
 
-    private void appendInteger(char type, long value) {
-        int bitCount =
-                switch (type) {
-                    case 'c', 'C' -> Byte.SIZE;
-                    case 's', 'S' -> Short.SIZE;
-                    default -> Integer.SIZE;
-                };
+    private static int countBits(char type) {
+        return switch (type) {
+            case 'c', 'C' -> Byte.SIZE;
+            case 's', 'S' -> Short.SIZE;
+            default -> Integer.SIZE;
+        };
+    }
+
+    private static boolean fitsType(char type, long value) {
+        int bitCount = countBits(type);
         long minValue = type >= 'a' ? -(1L << (bitCount - 1)) : 0;
-        if (value < minValue || value >= minValue + (1L << bitCount)) {
+        return value >= minValue && value < minValue + (1L << bitCount);
+    }
+
+    private void appendInteger(char type, long value) {
+        if (!fitsType(type, value)) {
             throw new IllegalArgumentException(
                     "has the value " + value + ", which does not fit type " + type);
         }
-        switch (bitCount) {
+        switch (countBits(type)) {
             case Byte.SIZE -> buffer.putByte((int) value);
             case Short.SIZE -> buffer.putShort((int) value);
             default -> buffer.putInt((int) value);

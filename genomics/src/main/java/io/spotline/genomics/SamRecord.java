@@ -2,6 +2,7 @@ package io.spotline.genomics;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.spotline.api.ComparedByAccessor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param qualities {@code **} for a BAM record of one base with quality 9, whose character would
  *     mean that it has none
- * @param tags the optional columns, tab-separated; empty without any
+ * @param tags the optional columns, tab-separated; empty without any. A record of a BAM file also
+ *     retains the binary types of its integer tags, for {@link BamOutput} alone.
  */
 public record SamRecord(
         String readName,
@@ -24,10 +26,39 @@ public record SamRecord(
         int templateLength,
         byte[] bases,
         byte[] qualities,
-        String tags) {
+        @ComparedByAccessor String tags) {
+    // In the field tags, this precedes the result of getIntegerTypes. No SAM or BAM file gives it.
+    private static final String TYPES_SEPARATOR = "\n\0\n";
+
+    @Override
+    public String tags() {
+        int index = findTypesSeparator();
+        return index < 0 ? tags : tags.substring(0, index);
+    }
+
+    /**
+     * Returns the name and BAM type, as in {@code msi}, of each integer tag that had not its
+     * smallest type.
+     */
+    String getIntegerTypes() {
+        int index = findTypesSeparator();
+        return index < 0 ? "" : tags.substring(index + TYPES_SEPARATOR.length());
+    }
+
+    private int findTypesSeparator() {
+        return tags == null ? -1 : tags.indexOf(TYPES_SEPARATOR);
+    }
+
+    /** Returns the constructor's {@code tags} for a record with {@link #getIntegerTypes}. */
+    static String attachIntegerTypes(String tags, String integerTypes) {
+        return integerTypes.isEmpty() || tags == null
+                ? tags
+                : tags + TYPES_SEPARATOR + integerTypes;
+    }
 
     /** Returns the value of a tag, such as {@code "RG"}, or null if the record lacks it. */
     public @Nullable String findTag(String name) {
+        String tags = tags();
         for (int start = 0; start < tags.length(); ) {
             int tabIndex = tags.indexOf('\t', start);
             int end = tabIndex < 0 ? tags.length() : tabIndex;
@@ -68,7 +99,7 @@ public record SamRecord(
                 templateLength,
                 bases,
                 qualities,
-                newTags);
+                attachIntegerTypes(newTags, getIntegerTypes()));
     }
 
     /**
@@ -81,6 +112,7 @@ public record SamRecord(
 
     /** Returns the SAM line, without a line feed. */
     public String formatLine() {
+        String tags = tags();
         return readName
                 + '\t'
                 + flags
@@ -103,5 +135,27 @@ public record SamRecord(
                 + '\t'
                 + (hasEscapedQuality() ? "*" : new String(qualities, US_ASCII))
                 + (tags.isEmpty() ? "" : '\t' + tags);
+    }
+
+    @Override
+    public String toString() {
+        return "SamRecord[readName=%s, flags=%s, contig=%s, position=%s, mappingQuality=%s, cigar=%s, mateContig=%s, matePosition=%s, templateLength=%s, bases=%s, qualities=%s, tags=%s]"
+                .formatted(
+                        readName,
+                        flags,
+                        contig,
+                        position,
+                        mappingQuality,
+                        cigar,
+                        mateContig,
+                        matePosition,
+                        templateLength,
+                        formatBytes(bases),
+                        formatBytes(qualities),
+                        tags());
+    }
+
+    private static String formatBytes(byte @Nullable [] bytes) {
+        return bytes == null ? "null" : new String(bytes, US_ASCII);
     }
 }

@@ -17,8 +17,19 @@ public final class Codecs {
                 protected Codec<?> computeValue(Class<?> type) {
                     return type.isRecord()
                             ? RecordCodecGenerator.generateCodec(
-                                    (DataType.Composite) DataType.analyzeType(type))
+                                    (DataType.Composite) DataType.analyzeType(type),
+                                    /* isKey= */ false)
                             : createCodec(DataType.analyzeType(type));
+                }
+            };
+
+    private static final ClassValue<Codec<?>> KEY_CODECS =
+            new ClassValue<>() {
+                @Override
+                protected Codec<?> computeValue(Class<?> type) {
+                    return type.isRecord()
+                            ? createKeyCodec(DataType.analyzeType(type))
+                            : getCodec(type);
                 }
             };
 
@@ -28,6 +39,34 @@ public final class Codecs {
     @SuppressWarnings("unchecked")
     public static <T> Codec<T> getCodec(Class<T> type) {
         return (Codec<T>) CODECS.get(type);
+    }
+
+    /** Like {@link #getCodec}, which decodes its bytes, but applies {@code ComparedByAccessor}. */
+    @SuppressWarnings("unchecked")
+    public static <T> Encoder<T> getKeyEncoder(Class<T> type) {
+        return (Codec<T>) KEY_CODECS.get(type);
+    }
+
+    static Codec<?> createKeyCodec(DataType dataType) {
+        return switch (dataType) {
+            case DataType.Sequence(DataType element) -> new ListCodec<>(createKeyCodec(element));
+            case DataType.Composite record when usesAccessor(record) ->
+                    RecordCodecGenerator.generateCodec(record, /* isKey= */ true);
+            default -> createCodec(dataType);
+        };
+    }
+
+    private static boolean usesAccessor(DataType dataType) {
+        return switch (dataType) {
+            case DataType.Sequence(DataType element) -> usesAccessor(element);
+            case DataType.Composite record ->
+                    record.components().stream()
+                            .anyMatch(
+                                    component ->
+                                            component.isComparedByAccessor()
+                                                    || usesAccessor(component.type()));
+            default -> false;
+        };
     }
 
     public static <T> Codec<T> composeCodec(Encoder<T> encoder, Function<ByteReader, T> decoder) {

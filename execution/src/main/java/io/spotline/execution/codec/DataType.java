@@ -2,6 +2,7 @@ package io.spotline.execution.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import io.spotline.api.ComparedByAccessor;
 import io.spotline.api.Descending;
 import java.lang.classfile.TypeKind;
 import java.lang.reflect.ParameterizedType;
@@ -33,7 +34,12 @@ public sealed interface DataType {
     record Composite(Class<?> type, List<Component> components) implements DataType {}
 
     /** A component of a record; {@code declaredType} is its erased Java type. */
-    record Component(String name, Class<?> declaredType, DataType type, boolean isDescending) {
+    record Component(
+            String name,
+            Class<?> declaredType,
+            DataType type,
+            boolean isDescending,
+            boolean isComparedByAccessor) {
         private String describeComponent() {
             return String.join(
                     " ",
@@ -116,7 +122,8 @@ public sealed interface DataType {
                                     component.getGenericType(),
                                     path + "." + name,
                                     enclosingRecords),
-                            component.isAnnotationPresent(Descending.class)));
+                            component.isAnnotationPresent(Descending.class),
+                            component.isAnnotationPresent(ComparedByAccessor.class)));
         }
         enclosingRecords.remove(type);
         // The JVM allows 255 slots, of which a constructor's method handle needs two.

@@ -19,6 +19,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,20 +42,22 @@ final class RecordCodecGenerator {
 
     private final Composite record;
     private final boolean isOrdered;
+    private final boolean isKey;
     private final List<Object> constants = new ArrayList<>();
 
-    private RecordCodecGenerator(Composite record, boolean isOrdered) {
+    private RecordCodecGenerator(Composite record, boolean isOrdered, boolean isKey) {
         this.record = record;
+        this.isKey = isKey;
         this.isOrdered = isOrdered;
     }
 
-    static Codec<?> generateCodec(Composite record) {
-        return (Codec<?>) new RecordCodecGenerator(record, false).generateInstance();
+    static Codec<?> generateCodec(Composite record, boolean isKey) {
+        return (Codec<?>) new RecordCodecGenerator(record, false, isKey).generateInstance();
     }
 
     @SuppressWarnings("unchecked")
     static Encoder<Object> generateOrderEncoder(Composite record) {
-        return (Encoder<Object>) new RecordCodecGenerator(record, true).generateInstance();
+        return (Encoder<Object>) new RecordCodecGenerator(record, true, true).generateInstance();
     }
 
     private Object generateInstance() {
@@ -127,7 +130,9 @@ final class RecordCodecGenerator {
                         ENCODER,
                         isOrdered
                                 ? OrderEncoders.createEncoder(component.type())
-                                : Codecs.createCodec(component.type()));
+                                : isKey
+                                        ? Codecs.createKeyCodec(component.type())
+                                        : Codecs.createCodec(component.type()));
                 code.aload(BUFFER_SLOT);
                 loadComponent(code, component);
                 code.invokeinterface(ENCODER, "encodeNullable", ENCODE);
@@ -170,9 +175,22 @@ final class RecordCodecGenerator {
     }
 
     private void loadComponent(CodeBuilder code, Component component) {
-        MethodHandle getter = findGetter(record, component);
+        MethodHandle getter =
+                isKey && component.isComparedByAccessor()
+                        ? findAccessor(component)
+                        : findGetter(record, component);
         loadConstant(code, CD_MethodHandle, getter);
         invokeHandle(code.aload(RECORD_SLOT), getter);
+    }
+
+    private MethodHandle findAccessor(Component component) {
+        try {
+            Method accessor = record.type().getDeclaredMethod(component.name());
+            accessor.setAccessible(true);
+            return eraseTypes(MethodHandles.lookup().unreflect(accessor));
+        } catch (ReflectiveOperationException exception) {
+            throw createAccessException(record, exception);
+        }
     }
 
     /** Reads the field, because an overridden accessor need not return the constructor's value. */

@@ -23,7 +23,7 @@ final class KeyEncoder<K, T> {
         getLongKey = key.getLongKey();
         keyEncoder =
                 key.isHashed()
-                        ? Codecs.getCodec(key.keyType())
+                        ? Codecs.getKeyEncoder(key.keyType())
                         : OrderEncoders.getEncoder(key.keyType());
         KeyDefinition.ValueOrder<?, T> order = key.valueOrder();
         appendOrder = order == null ? null : createOrderAppender(order, entry);
