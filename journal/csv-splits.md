@@ -21,9 +21,8 @@ At a line feed, the parser is either between rows or inside quotes. The reader p
 fails at text after a closing quote, or at a row with a wrong column count. The true one fails only in an invalid file, and then an earlier split fails
 the job. So one survivor, or two that reach the same state, are exact, and nothing needs verifying. Otherwise the window grows twelvefold, up to the start of the file.
 
-Text without quotes never refutes "inside", and it is the commonest case. After 128 KiB of valid rows it is presumed to be outside. The split that owns
-a value that could defeat this presumption fails the job, whether or not a later split was misled; checking only the next split's verdict would
-miss the second split inside one value. A file whose every row is valid under both hypotheses, such as `",\n",",\n"`, is read correctly in quadratic time.
+Text without quotes never refutes "inside", and it is the commonest case. After 128 KiB of valid rows, `QuoteSearch` looks back, up to the row limit of 64 MiB,
+for a quote that can have opened a value. The window grows further only if there is one. A file whose every row is valid under both hypotheses, such as `",\n",",\n"`, is read correctly in quadratic time.
 
 FastCSV cannot start inside quotes or report byte offsets, and it creates a string for every field. `CsvRows` replaces it, and the tests compare
 the two on random valid and damaged files, so unfinished jobs of earlier releases keep their records.

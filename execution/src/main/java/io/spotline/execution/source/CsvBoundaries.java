@@ -1,14 +1,10 @@
 package io.spotline.execution.source;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +15,13 @@ import org.jspecify.annotations.Nullable;
  * or two that agree, give the answer. Otherwise the window grows, up to the start of the file. In
  * an invalid file, an earlier split reports the error.
  *
- * <p>Text without a closing quote refutes neither hypothesis. {@link #MIN_PRESUMED_BYTES} of it are
- * presumed to be rows, and the split that owns a field that defeats this presumption rejects it.
- * Nothing is presumed in a file that has an embedded table among its first rows.
+ * <p>Text without a closing quote refutes neither hypothesis. After {@link #MIN_SEARCH_START_BYTES}
+ * of it, the window grows only if the cheaper {@link QuoteSearch} finds a quote that can have
+ * opened a field.
  */
 final class CsvBoundaries {
-    static final int MIN_PRESUMED_BYTES = 128 << 10;
+    static final int MIN_SEARCH_START_BYTES = 128 << 10;
 
-    private static final int SAMPLE_BYTES = 64 << 10;
-    private static final int MIN_EMBEDDED_TABLE_BYTES = 1 << 10;
     // Workers prefetch this much before a split.
     private static final long FIRST_WINDOW_BYTES = 16 << 10;
     private static final int WINDOW_GROWTH_FACTOR = 12;
@@ -79,25 +73,12 @@ final class CsvBoundaries {
         }
     }
 
-    /** Returns whether {@code byteCount} bytes of valid rows count as too many for one field. */
-    private static boolean excludesOneField(FileSplit split, CsvLayout layout, long byteCount)
+    /** Returns whether the {@code byteCount} bytes before {@code split} cannot be in one field. */
+    private static boolean excludesOneField(ObjectSplit split, CsvLayout layout, long byteCount)
             throws IOException {
         return byteCount >= LineReader.MAX_LINE_BYTES
-                || (byteCount >= MIN_PRESUMED_BYTES && !startsWithEmbeddedTable(split, layout));
-    }
-
-    private static boolean startsWithEmbeddedTable(FileSplit split, CsvLayout layout)
-            throws IOException {
-        try (CsvRows rows =
-                new CsvRows(split.getWholeFile(), layout.options(), /* isProbe= */ false)) {
-            rows.findFirstLine();
-            while (rows.getOffset() < SAMPLE_BYTES && rows.readRow()) {
-                if (hasEmbeddedTable(rows, layout, MIN_EMBEDDED_TABLE_BYTES)) {
-                    return true;
-                }
-            }
-            return false;
-        }
+                || (byteCount >= MIN_SEARCH_START_BYTES
+                        && !QuoteSearch.canStartInQuotes(split, layout.options().separator()));
     }
 
     private static boolean getVerdict(Probe probe) {
@@ -138,48 +119,5 @@ final class CsvBoundaries {
             return new Probe(
                     null, rows.endsInQuotes(), containsQuote, staysInFirstField, byteCount);
         }
-    }
-
-    /** Throws if a later split could presume that lines inside the current row are rows. */
-    static void checkLongRow(FileSplit split, CsvRows row, CsvLayout layout) throws IOException {
-        if (row.crossesSplitEnd()
-                && hasEmbeddedTable(row, layout, MIN_PRESUMED_BYTES)
-                && !startsWithEmbeddedTable(split, layout)) {
-            throw row.createRowException(
-                    "a quoted value has over %d bytes of lines that resemble rows, so the file cannot be split; pass CsvOptions.DEFAULT.withoutSplitting()"
-                            .formatted(MIN_PRESUMED_BYTES));
-        }
-    }
-
-    /**
-     * Returns whether the row has {@code minBytes} of consecutive inner lines that resemble rows.
-     */
-    private static boolean hasEmbeddedTable(CsvRows row, CsvLayout layout, int minBytes) {
-        if (row.getRowBytes() < minBytes) {
-            return false;
-        }
-        String separator = new String(layout.options().separator().getBytes(UTF_8), ISO_8859_1);
-        String[] lines = row.copyRawRow().split("\n", -1);
-        long runBytes = 0;
-        // A window consists of whole lines inside the field, so the row's first and last do not
-        // count.
-        int endIndex = lines.length - (lines[lines.length - 1].isEmpty() ? 2 : 1);
-        for (int index = 1; index < endIndex; index++) {
-            boolean resemblesRows =
-                    lines[index].lines().allMatch(line -> resemblesRow(line, separator, layout));
-            runBytes = resemblesRows ? runBytes + lines[index].length() + 1 : 0;
-            if (runBytes >= minBytes) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Accepts at least every line that a probe accepts. */
-    private static boolean resemblesRow(String line, String separator, CsvLayout layout) {
-        int fieldCount = line.split(Pattern.quote(separator), -1).length;
-        String content = line.replace(separator, "").replace("\"", "");
-        return (fieldCount >= layout.columnCount() && fieldCount <= layout.getMaxFieldCount())
-                || new String(content.getBytes(ISO_8859_1), UTF_8).isBlank();
     }
 }

@@ -70,8 +70,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 return;
             }
             if (split.isFirst()) {
-                if (options.hasHeader() && rows.readRow()) {
-                    CsvBoundaries.checkLongRow(split, rows, header.layout());
+                if (options.hasHeader()) {
+                    rows.readRow();
                 }
             } else if (CsvBoundaries.startsInQuotes((ObjectSplit) split, header.layout())) {
                 skipContinuedRows(rows);
@@ -178,7 +178,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 rejectRepeatedSection(rows, options.section().orElseThrow());
                 return;
             }
-            CsvBoundaries.checkLongRow(split, rows, layout);
+
             if (layout.skipsRow(rows)) {
                 continue;
             }

@@ -1,6 +1,5 @@
 package io.spotline.execution.source;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.BinarySignatures;
@@ -270,11 +269,6 @@ final class CsvRows extends ByteFields implements Closeable {
         return values;
     }
 
-    /** Returns the row as it is in the file, with one character per byte. */
-    String copyRawRow() {
-        return new String(buffer, rowStart, getRowBytes(), ISO_8859_1);
-    }
-
     /** Returns the row as it is in the file, without its terminator. */
     byte[] copyRowContent() {
         int end = position;
@@ -283,10 +277,6 @@ final class CsvRows extends ByteFields implements Closeable {
             end--;
         }
         return Arrays.copyOfRange(buffer, rowStart, end);
-    }
-
-    int getRowBytes() {
-        return position - rowStart;
     }
 
     /** Returns the offset after the row, from the start of the split. */
@@ -298,7 +288,7 @@ final class CsvRows extends ByteFields implements Closeable {
         return buffer[position - 1] == LINE_FEED;
     }
 
-    boolean crossesSplitEnd() {
+    private boolean crossesSplitEnd() {
         return getOffset() > input.getSplitLength();
     }
 

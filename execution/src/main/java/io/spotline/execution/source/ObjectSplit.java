@@ -139,12 +139,13 @@ record ObjectSplit(
      * Returns the split of up to {@code byteCount} stored bytes that ends where this one starts.
      */
     ObjectSplit getPrecedingSplit(long byteCount) {
-        InputSplit preceding =
-                split.toBuilder()
-                        .setStartOffset(Math.max(0, split.getStartOffset() - byteCount))
-                        .setEndOffset(split.getStartOffset())
-                        .build();
-        return withRange(preceding);
+        return getRange(Math.max(0, split.getStartOffset() - byteCount), split.getStartOffset());
+    }
+
+    /** Returns the split between two stored offsets of the same object. */
+    ObjectSplit getRange(long startOffset, long endOffset) {
+        return withRange(
+                split.toBuilder().setStartOffset(startOffset).setEndOffset(endOffset).build());
     }
 
     static InputSplit extendToWholeObject(InputSplit split) {

@@ -2,13 +2,13 @@ package io.spotline.execution.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.spotline.api.CsvOptions;
+import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputOptions;
 import io.spotline.execution.sink.LineFormat;
@@ -20,11 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvSplitsTest {
     private record Pair(String a, String b) {}
@@ -89,7 +89,12 @@ class CsvSplitsTest {
 
     @Test
     void splitsBgzfFile(@TempDir Path directory) throws IOException {
-        String text = generateFile(new Random(1), 3_000_000);
+        String table =
+                new Random(2)
+                        .ints(100_000)
+                        .mapToObj(value -> value + ",1\n")
+                        .collect(Collectors.joining());
+        String text = generateFile(new Random(1), 3_000_000) + "x,\"" + table + "\"\n" + table;
         Path file = directory.resolve("rows.gz");
         OutputOptions options =
                 OutputOptions.DEFAULT.withCompression(OutputOptions.Compression.BGZF);
@@ -112,27 +117,42 @@ class CsvSplitsTest {
         assertSplitsMatchFastCsv("a,b\n" + prose + longLine + prose + "3,4", 50_021);
     }
 
-    @Test
-    void refusesToSplitLateLongValueThatResemblesRows() throws IOException {
-        String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
-        InMemoryObject object =
-                new InMemoryObject("a,b\n".repeat(20_000) + "x,\"" + table + "3,4\"\n");
+    @ParameterizedTest
+    @ValueSource(strings = {"x,\"%s3,4\"\n", "\"%s\",x\n", "1,2\r\"\"\"%s\",x\n"})
+    void splitsLateLongValueThatResemblesRows(String rowFormat) throws IOException {
+        for (String line : List.of("1,2\n", "\"\",2\n")) {
+            String table = line.repeat(CsvBoundaries.MIN_SEARCH_START_BYTES);
+            assertSplitsMatchFastCsv(
+                    "a,b\n".repeat(20_000) + rowFormat.formatted(table) + table, 50_021);
+        }
+    }
 
-        assertThatThrownBy(() -> object.readRecords(FORMAT, 50_021))
-                .hasMessageContaining("withoutSplitting");
-        assertThat(object.readRecords(FORMAT)).hasSize(20_000);
+    /** Each run of quotes is at each position around the boundary between two blocks. */
+    @ParameterizedTest
+    @ValueSource(strings = {",\"%s\"\n", ",\"\"\"%s\"\n", ",\"\"\n%s"})
+    void findsAnOpeningQuoteAtABlockBoundary(String rowFormat) throws IOException {
+        String table = ("1," + "2".repeat(97) + "\n").repeat(6000);
+        for (int shift = -3; shift <= 1; shift++) {
+            int paddingBytes = QuoteSearch.BLOCK_BYTES + shift - "a,b\n,".length();
+            assertSplitsMatchFastCsv(
+                    "a,b\n" + "x".repeat(paddingBytes) + rowFormat.formatted(table),
+                    QuoteSearch.BLOCK_BYTES + 400_000);
+        }
     }
 
     @Test
-    @ExpectedToFail("A split cannot tell 128 KiB of quoted lines from rows")
-    void splitsLateLongValueThatResemblesRows() throws IOException {
-        String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
-        assertSplitsMatchFastCsv("a,b\n".repeat(20_000) + "x,\"" + table + "3,4\"\n", 50_021);
+    void splitsRowsWithoutQuotesBeyondTheRowLimit() throws IOException {
+        int rowCount = LineReader.MAX_LINE_BYTES / 800;
+        // The last quote could also open a value.
+        String text = "a,b\n1,\"2,\"\n" + ("1," + "2".repeat(997) + "\n").repeat(rowCount);
+
+        assertThat(new InMemoryObject(text).readRecords(FORMAT, text.length() - 5000).size())
+                .isEqualTo(rowCount + 1);
     }
 
     @Test
     void splitsLongValueThatResemblesRows() throws IOException {
-        String table = "1,2\n".repeat(CsvBoundaries.MIN_PRESUMED_BYTES);
+        String table = "1,2\n".repeat(CsvBoundaries.MIN_SEARCH_START_BYTES);
         assertSplitsMatchFastCsv("a,b\nx,\"" + table + "3,4\"\n", 50_021);
     }
 

@@ -12,11 +12,13 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /** One input object and the environment that serves it. */
 public class InMemoryObject implements TaskEnvironment {
     static final String URI = "s3://bucket/input";
 
+    private final String etag = UUID.randomUUID().toString();
     private final byte[] bytes;
     private final long memoryBudgetBytes;
 
@@ -44,6 +46,7 @@ public class InMemoryObject implements TaskEnvironment {
             InputSplit split =
                     InputSplit.newBuilder()
                             .setUri(URI)
+                            .setEtag(etag)
                             .setObjectLength(bytes.length)
                             .setStartOffset(offset)
                             .setEndOffset(Math.min(offset + splitBytes, bytes.length))
