@@ -208,6 +208,28 @@ class ClusterDirectoryIT {
     }
 
     @Test
+    void keepsTheAttemptsOfAStartedCopyWithTheBuiltInStore() throws Exception {
+        startCluster().expectExitCode(0);
+        Path results = Files.createDirectory(directory.resolve("results"));
+        launcher.checkCommand(
+                "submit",
+                TestFiles.createJobsJar(directory),
+                GatedJob.class.getName(),
+                "--arg=control=" + directory,
+                "--output=" + results.resolve("totals"));
+        launcher.checkCommand("cluster", "down");
+        copyClusterDirectory();
+        startCluster("--cluster=copy").expectExitCode(0);
+        launcher.checkCommand("cluster", "down", "--cluster=copy");
+
+        launcher.checkCommand("cluster", "down", "--delete");
+        assertThat(results).isDirectoryRecursivelyContaining("glob:**/.marker");
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=copy");
+        assertThat(results).isEmptyDirectory();
+    }
+
+    @Test
     void deletesNoPartsThroughACopyOfTheStore() throws Exception {
         Files.createDirectory(directory.resolve("store"));
         startCluster("--store=store").expectExitCode(0);

@@ -42,10 +42,10 @@ final class ClusterEraser {
                 && Files.exists(Path.of(descriptor.credentialsDirectory()))) {
             return describeKeptData("this directory was a copy or a member of another cluster");
         }
-        String storeUri = resolveStoreUri();
+        String storeUri = resolveStoreUri(cluster.getDirectory());
         Optional<String> obstacle;
         try (ObjectStore store = ObjectStores.createDefault()) {
-            for (String name : readDirectoryNames(store)) {
+            for (String name : readDirectoryNames(store, storeUri)) {
                 Path other = Path.of(name);
                 if (LocalCluster.isClusterDirectory(other)
                         && !Files.isSameFile(other, cluster.getDirectory())) {
@@ -84,31 +84,44 @@ final class ClusterEraser {
     }
 
     /**
-     * Before a copy's first start, lists it and its original in the store, as users of its data.
+     * Before a copy's first start, lists it and its original in the store, as users of its data. A
+     * built-in store has been copied too, so the store of each such directory gets the entry.
      */
     void registerCopy() throws IOException {
         if (descriptor.storeUri().isEmpty() || descriptor.wasWrittenIn(cluster.getDirectory())) {
             return;
         }
-        StoreLayout layout = new StoreLayout(resolveStoreUri());
         try (ObjectStore store = ObjectStores.createDefault()) {
-            if (store.findObject(layout.getDescriptorUri(0)).isPresent()) {
-                Set<String> names = new TreeSet<>(readDirectoryNames(store));
-                names.add(cluster.getDirectory().toString());
-                names.add(
-                        LocalFiles.getParent(Path.of(descriptor.credentialsDirectory()))
-                                .toString());
-                store.putBytes(
-                        layout.getDirectoryListUri(),
-                        String.join("\0", names).getBytes(StandardCharsets.UTF_8));
+            Set<String> names =
+                    new TreeSet<>(
+                            readDirectoryNames(store, resolveStoreUri(cluster.getDirectory())));
+            names.add(cluster.getDirectory().toString());
+            names.add(LocalFiles.getParent(Path.of(descriptor.credentialsDirectory())).toString());
+            for (String name : names) {
+                String storeUri = resolveStoreUri(Path.of(name));
+                // The original can be a read-only backup, or belong to another user.
+                if (!hasOwnStore || Files.isWritable(StorageUris.getPath(storeUri))) {
+                    addDirectoryNames(store, storeUri, names);
+                }
             }
         }
     }
 
-    private List<String> readDirectoryNames(ObjectStore store) throws IOException {
+    private static void addDirectoryNames(
+            ObjectStore store, String storeUri, Set<String> addedNames) throws IOException {
+        StoreLayout layout = new StoreLayout(storeUri);
+        Set<String> names = new TreeSet<>(readDirectoryNames(store, storeUri));
+        if (names.addAll(addedNames) && store.findObject(layout.getDescriptorUri(0)).isPresent()) {
+            store.putBytes(
+                    layout.getDirectoryListUri(),
+                    String.join("\0", names).getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static List<String> readDirectoryNames(ObjectStore store, String storeUri)
+            throws IOException {
         try {
-            byte[] content =
-                    store.readBytes(new StoreLayout(resolveStoreUri()).getDirectoryListUri());
+            byte[] content = store.readBytes(new StoreLayout(storeUri).getDirectoryListUri());
             return List.of(new String(content, StandardCharsets.UTF_8).split("\0", -1));
         } catch (ObjectNotFoundException _) {
             return List.of();
@@ -138,10 +151,15 @@ final class ClusterEraser {
     /**
      * The cluster's own store, when stopped, has each object as a file with its key as the path.
      */
-    private String resolveStoreUri() {
+    private String resolveStoreUri(Path clusterDirectory) {
         return hasOwnStore
                 ? StorageUris.formatFileUri(
-                        cluster.getDiskDirectory(LocalCluster.STORE_NAME)
+                        clusterDirectory
+                                .resolve(
+                                        cluster.getDirectory()
+                                                .relativize(
+                                                        cluster.getDiskDirectory(
+                                                                LocalCluster.STORE_NAME)))
                                 .resolve(descriptor.storeUri().substring("s3://".length())))
                 : descriptor.storeUri();
     }
