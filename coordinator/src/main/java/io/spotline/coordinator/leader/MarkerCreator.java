@@ -9,7 +9,9 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.MountTable;
 import io.spotline.storage.OutputMarker;
+import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
@@ -25,6 +27,11 @@ final class MarkerCreator {
      * Returns the parent identity for the job's {@code output_marked} record, if it has none yet.
      */
     static Optional<String> createMarker(JobMetadata metadata) throws IOException {
+        return createMarker(metadata, MountTable.SYSTEM);
+    }
+
+    static Optional<String> createMarker(JobMetadata metadata, MountTable mounts)
+            throws IOException {
         JobDefinition job = metadata.getDefinition();
         OutputMarker marker = new OutputMarker(job.getOutputUri(), job.getJobId());
         Optional<MetadataRecord> marking = metadata.findRecord(RecordCase.OUTPUT_MARKED);
@@ -40,8 +47,11 @@ final class MarkerCreator {
         }
         // Releases before 0.4.0 wrote parts without a marker.
         if (!metadata.getSubmission().getJobSubmitted().getHasOutputMarker()
-                && (hasCompletedSink(metadata) || hasSucceededSinkTask(metadata))
-                && !marker.hasAttemptsDirectory()) {
+                && !marker.hasAttemptsDirectory()
+                && (hasCompletedSink(metadata)
+                        || hasSucceededSinkTask(metadata)
+                        || mounts.findBareMountPoint(StorageUris.getPath(job.getOutputUri()))
+                                .isPresent())) {
             marker.verifyMarker();
         }
         marker.createMarker();

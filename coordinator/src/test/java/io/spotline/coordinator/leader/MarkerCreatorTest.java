@@ -9,6 +9,7 @@ import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.MountTable;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputMarker;
 import io.spotline.storage.StorageUris;
@@ -56,6 +57,25 @@ class MarkerCreatorTest {
     @Test
     void marksUpgradedJobThatHasWrittenNoPart() throws IOException {
         assertThat(MarkerCreator.createMarker(createJobWithRunningSink(0))).isPresent();
+    }
+
+    @Test
+    void requiresTheConfiguredVolumeOfAnUpgradedJobWithoutParts() throws IOException {
+        String entry =
+                "server:/data " + directory.toRealPath().resolve("volume") + " nfs nofail 0 0\n";
+        MountTable mounts =
+                new MountTable(
+                        Files.writeString(directory.resolve("fstab"), "# volumes\n\n" + entry),
+                        Files.writeString(directory.resolve("mounts"), "/dev/sda / ext4 rw 0 0\n"));
+        Files.createDirectory(directory.resolve("volume"));
+        JobMetadata job = createJobWithRunningSink(0);
+
+        assertThatThrownBy(() -> MarkerCreator.createMarker(job, mounts))
+                .hasMessageContaining("mount");
+        assertThat(directory.resolve("volume")).isEmptyDirectory();
+
+        Files.writeString(mounts.activeMountsFile(), entry);
+        assertThat(MarkerCreator.createMarker(job, mounts)).isPresent();
     }
 
     private void assertVolumeIsRequired(JobMetadata job) throws IOException {
