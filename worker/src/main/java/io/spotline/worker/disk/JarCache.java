@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ public final class JarCache {
 
     private final DataDirectory directory;
     private final LinkedHashMap<String, Path> filesByHash = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, String> hashesByJobId = new HashMap<>();
 
     public JarCache(DataDirectory directory) {
         this.directory = directory;
@@ -38,7 +42,8 @@ public final class JarCache {
     }
 
     /** Creates {@code link} to the cached jar, if there is one. The caller verifies its hash. */
-    public synchronized boolean linkJar(String sha256, Path link) throws IOException {
+    public synchronized boolean linkJar(long jobId, String sha256, Path link) throws IOException {
+        hashesByJobId.put(jobId, sha256);
         Path cachedFile = filesByHash.get(sha256);
         if (cachedFile != null) {
             Files.createLink(link, cachedFile);
@@ -47,13 +52,22 @@ public final class JarCache {
     }
 
     /** Caches {@code file}, whose hash the caller has verified and which the caller still owns. */
-    public synchronized void addJar(String sha256, Path file) throws IOException {
+    public synchronized void addJar(long jobId, String sha256, Path file) throws IOException {
+        hashesByJobId.put(jobId, sha256);
         Path cachedFile = Files.createLink(directory.allocatePath("cached", ".jar"), file);
         Path replacedFile = filesByHash.put(sha256, cachedFile);
         if (replacedFile != null) {
             DataDirectory.deleteTree(replacedFile);
         } else if (filesByHash.size() > MAX_JAR_COUNT) {
             DataDirectory.deleteTree(filesByHash.pollFirstEntry().getValue());
+        }
+    }
+
+    /** Deletes the job's jar, unless a job that has not been released has used it too. */
+    public synchronized void releaseJob(long jobId) {
+        String sha256 = hashesByJobId.remove(jobId);
+        if (sha256 != null && !hashesByJobId.containsValue(sha256)) {
+            Optional.ofNullable(filesByHash.remove(sha256)).ifPresent(DataDirectory::deleteTree);
         }
     }
 

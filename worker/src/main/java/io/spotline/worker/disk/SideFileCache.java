@@ -5,9 +5,11 @@ import io.spotline.execution.pipe.SideFiles;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class SideFileCache {
         private final ReentrantLock writeLock = new ReentrantLock();
         private final AtomicLong reservedBytes = new AtomicLong();
         private volatile @Nullable SideFiles files;
+        private final Set<Long> jobIds = new HashSet<>();
         private int userCount;
 
         private Entry(List<Long> digests) {
@@ -98,7 +101,7 @@ public final class SideFileCache {
     }
 
     /** Returns the entry for {@code digests}, which is empty if it is new or was damaged. */
-    public synchronized Entry acquireEntry(List<Long> digests) {
+    public synchronized Entry acquireEntry(long jobId, List<Long> digests) {
         Entry entry = entriesByDigests.get(digests);
         // The last user of a damaged entry deletes it.
         if (entry == null || entry.isDamaged()) {
@@ -106,6 +109,7 @@ public final class SideFileCache {
             entriesByDigests.put(digests, entry);
         }
         entry.userCount++;
+        entry.jobIds.add(jobId);
         return entry;
     }
 
@@ -113,7 +117,7 @@ public final class SideFileCache {
         if (--entry.userCount > 0) {
             return;
         }
-        if (!entry.hasFiles() || entry.isDamaged()) {
+        if (!entry.hasFiles() || entry.isDamaged() || entry.jobIds.isEmpty()) {
             deleteEntry(entry);
         }
         List<Entry> unusedEntries = listUnusedEntries();
@@ -129,6 +133,14 @@ public final class SideFileCache {
                 deleteEntry(unused);
             }
         }
+    }
+
+    /** Deletes the job's entries, except those that a job that has not been released has used. */
+    public synchronized void releaseJob(long jobId) {
+        entriesByDigests.values().forEach(entry -> entry.jobIds.remove(jobId));
+        listUnusedEntries().stream()
+                .filter(entry -> entry.jobIds.isEmpty())
+                .forEach(this::deleteEntry);
     }
 
     private synchronized void evictBytes(long byteCount) {

@@ -26,7 +26,7 @@ final class AttemptSideFiles {
                         ? job.getTable(input.getStageIndex()).listDigests()
                         : List.of();
         if (!digests.isEmpty()) {
-            SideFileCache.Entry entry = cache.acquireEntry(digests);
+            SideFileCache.Entry entry = cache.acquireEntry(job.getDefinition().getJobId(), digests);
             entriesByInputIndex.put(inputIndex, entry);
             if (entry.hasFiles()) {
                 job.releaseSharedFetches(input.getStageIndex());

@@ -53,7 +53,7 @@ final class JobInstaller {
             throws TaskFailedException, IOException {
         if (!linkCachedJar()) {
             downloadJar();
-            services.jars().addJar(definition.getJarSha256(), jarFile);
+            services.jars().addJar(definition.getJobId(), definition.getJarSha256(), jarFile);
         }
         LoadedJob job;
         try {
@@ -107,7 +107,9 @@ final class JobInstaller {
 
     private boolean linkCachedJar() {
         try {
-            return services.jars().linkJar(definition.getJarSha256(), jarFile) && hasExpectedHash();
+            return services.jars()
+                            .linkJar(definition.getJobId(), definition.getJarSha256(), jarFile)
+                    && hasExpectedHash();
         } catch (IOException e) {
             LOG.info("Cannot use the cached jar: {}", e.toString());
             return false;

@@ -28,6 +28,7 @@ import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.LocationTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's code, location tables and shared inputs on this worker. Confined to the worker loop. */
 final class WorkerJob {
+    /** A job that follows within this time reuses the jar and the side files. */
+    private static final Duration CACHE_RELEASE_DELAY = Duration.ofMinutes(10);
 
     private static final String SCRATCH_PREFIX = "scratch-";
 
@@ -443,6 +446,7 @@ final class WorkerJob {
         }
         if (isEnded) {
             services.ownership().removeJob(getDefinition().getJobId());
+            scheduleCacheRelease(services, getDefinition().getJobId());
             Optional.ofNullable(installation).ifPresent(unusedInstallations::add);
             installation = null;
         }
@@ -456,6 +460,17 @@ final class WorkerJob {
                             });
         }
         unusedInstallations.clear();
+    }
+
+    /** Static, so that the timer does not keep the job reachable. */
+    private static void scheduleCacheRelease(TaskServices services, long jobId) {
+        Runnable release =
+                () -> {
+                    services.jars().releaseJob(jobId);
+                    services.sideFiles().releaseJob(jobId);
+                };
+        services.getLoop()
+                .scheduleAction(CACHE_RELEASE_DELAY, () -> services.getLoop().runBlocking(release));
     }
 
     static boolean isShared(StageInput input) {
