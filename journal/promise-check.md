@@ -428,7 +428,8 @@ Seeds: 6871-6876, 7871-7873, 8871-8873, 9871-9876, 10871-10876, 11871-11880, 128
 - 13875: `/dev/shm` held 8,600 files, and libfaketime names its semaphores by process id, which repeats in every PID namespace.
   Each run now mounts its own `/dev/shm`, and the seed passed once with that.
 - 15875: the checkpoint of stage 11 was deleted as its job failed, 0.7 s after the leader logged the completion of its only consumer, a sink.
-  Either the checker lacked that completion, or `RetainedDataBuilder` dropped the stage. Not resolved.
+  The checker was wrong. The release was valid, but the job's end superseded the sink's completion before the next entry of the decision log,
+  which has it only in the retained data. The checker now decodes that (`test_accepts_release_after_a_completion_that_only_the_end_logs`).
 
 On the same build, the independent history check found no violation in 6,875 requests under 25 faults. At e8d19a9, the nightly pipeline
 at `large` gave the expected digests under `crash`, with 39 revocations and two leader changes on 16 workers.

@@ -2,9 +2,10 @@
 
 - **Symptom:** After a leader change, a job whose publication was denied could not be cancelled, and completed once its S3 parts were deleted.
 - **Cause:** Only the memory of the deciding leader held that the output had never been visible.
-- **Fix:** The record `publication_denied` is set after a denied attempt, and cleared in the decision log before the next one. A leader that has itself been denied fails a job without parts.
-- **Cost:** Two records per denied attempt, which is now repeated every 2 s.
-- **Test:** `CommitVerificationTest.cancelsDeniedPublicationAfterALeaderChange`. The deletion on S3 has no test.
-- **Open:** If the leader dies during an attempt, the job cannot be cancelled. A record that stays set would be unsafe: a paused leader could publish a cancelled job. `cancelsDeniedPublicationAfterALeaderChangeDuringAnAttempt` is expected to fail.
+- **First fix:** A record was set after a denied attempt, and cleared before the next. A leader that died during any attempt still left a job that could not be cancelled.
+- **Fix:** The record `publication_state` is `STARTED` only around the atomic step, and the state machine accepts a cancellation while it is `DENIED`. After a refusal, the leader repeats a request that cannot publish: the PUT with a wrong `Content-MD5`, or `access(2)`. The state therefore stays `DENIED` until access returns.
+- **Cost:** One more entry of the decision log, and one more listing of the parts, per job.
+- **Limit:** If a leader dies with the atomic step itself in flight, the store can still apply it, so the job cannot be cancelled.
+- **Test:** `CommitVerificationTest.cancelsDeniedPublicationAfterALeaderChange` and `cancelsDeniedPublicationAfterALeaderChangeDuringAnAttempt`, `StoreFaultTest.reportsAPossiblePublicationOnlyOnceTheManifestWasSent`
 
-Found by an independent tester (a model) of the commit. Partly fixed.
+Found by an independent tester (a model) of the commit. Another found that a successor refused the cancellation until it had read the output again. Both are fixed.

@@ -1,9 +1,10 @@
 # successor_completes_job_without_parts
 
-- **Symptom:** A leader dies between the decision and the manifest's PUT, and all S3 parts are deleted before its successor publishes. The job completes without an output. Likewise, a dead leader's late PUT can leave a manifest in an output that was deleted after the job.
+- **Symptom:** A leader dies with the manifest's PUT in flight, and all S3 parts are deleted before its successor publishes. The job completes without an output. Likewise, a dead leader's late PUT can leave a manifest in an output that was deleted after the job.
 - **Cause:** A PUT leaves no evidence but the manifest. After "published, then moved" and after "deleted, never published", the store and the log are equal, so any answer is wrong for one of them.
-- **Attempt:** The leader that has decided the commit now knows whether it has sent the PUT, and fails the job if not. A record before the PUT would shorten the interval for a successor, but not remove it.
-- **Open:** The decision could name a multipart upload of the manifest, which can be completed once, like a staging directory. That was not tried. It changes the documented atomic step, on which bucket notifications, the promise checker and the fault tests rely.
-- **Test:** `InterruptedPublicationIT`, expected to fail.
+- **Fix:** Each attempt at the PUT is first in the decision log, and a refusal is replicated. A successor fails the job unless a PUT can have been applied. This covers a leader's death during a store outage, throttling or a denial, which can last for hours.
+- **Open:** The interval from that record to the PUT's reply. No protocol whose atomic step is a PUT can close it, for the reason above.
+- **Rejected, not built:** The decision could name a multipart upload of the manifest, which can be completed once and aborted. That would stop the late manifest. It would not stop a completion without an output: S3 has no condition on other objects, so a completion in flight succeeds after the deletion too. It would also break users of 0.3.0, whose documentation names the PUT: a notification on `s3:ObjectCreated:Put` would no longer fire.
+- **Test:** `InterruptedPublicationIT`; `completesNoJobWhosePartsWereDeletedBeforeThePut` is expected to fail.
 
-Found by an independent tester (a model) of the commit verification. Open.
+Found by an independent tester (a model) of the commit verification. Partly fixed.

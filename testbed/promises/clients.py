@@ -17,7 +17,7 @@ from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
 from promises.configuration import get_configuration, list_baseline_kinds
-from promises.decision_log import FILE_LIST_SUFFIX, decode_decision
+from promises.decision_log import decode_decision
 from promises.history import (
     EXPORT_PREFIX,
     FAULT_FREE_KEY_PREFIX,
@@ -432,11 +432,8 @@ class Clients:
         return file_times
 
     def is_store_clean(self, outputs: list[OutputRead]) -> bool:
-        """Only the checks know which file lists of a published output are committed."""
-        return not self.store.list_unfinished_uploads() and all(
-            path.endswith(FILE_LIST_SUFFIX)
-            and any(f"/_parts/{output.job_id}/" in path for output in outputs)
-            for path in self.list_temporary_objects(outputs)
+        return not (
+            self.store.list_unfinished_uploads() or self.list_temporary_objects(outputs)
         )
 
     def download_output(self, output: OutputRead) -> None:

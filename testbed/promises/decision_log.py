@@ -133,6 +133,16 @@ def decode_reused_stages(submission: Message) -> list[Json]:
     return records
 
 
+def decode_retained_stages(record: Message) -> list[Json]:
+    """A job's end supersedes its completions, so the latest may be logged only in its retained data."""
+    stages = map(Message, record.get_message(233).strings[2])
+    return [
+        {"kind": "stage_completed", **decode_record("stage_completed", Message(body))}
+        for stage in stages
+        for body in stage.get_message(4).strings[2]
+    ]
+
+
 def decode_decision(number: int, content: bytes) -> Decision:
     try:
         entry = Message(content).get_message(3)
@@ -148,6 +158,7 @@ def decode_decision(number: int, content: bytes) -> Decision:
                     for fields in [
                         {"kind": kind, **decode_record(kind, body)},
                         *(decode_reused_stages(body) if kind == "submitted" else []),
+                        *decode_retained_stages(record),
                     ]
                 ]
         return Decision(number, entry.integers[1], changes.integers[5], records)

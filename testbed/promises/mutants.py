@@ -67,9 +67,9 @@ MUTANTS = {
         "coordinator_pause",
     ),
     "commit_protocol": Mutant(
-        "JobFinisher",
-        ".awaitLogged(decision.getSequence())",
-        ".awaitLogged(0)",
+        "DecisionWriter",
+        "return loggedSequence;",
+        "return Long.MAX_VALUE;",
         "store_errors",
     ),
     "output_reservation": Mutant(

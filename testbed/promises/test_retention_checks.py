@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from promises.checks import find_violations
 from promises.counting_reference import EXPECTED_COUNTERS, REJECTED_IDS
+from promises.decision_log import decode_decision
 from promises.history import (
     Call,
     ExportRead,
@@ -28,6 +29,14 @@ FILE_LIST = f"output/job/_parts/{JOB_ID}/files/0e/part-00000.file-list"
 def create_listing(time: float, *job_ids: str) -> Call:
     reply = {"jobs": [{"job_id": job_id} for job_id in job_ids]}
     return Call("list_retained", "", "leader", time, time + 0.1, 200, reply=reply)
+
+
+def encode_fields(numbers: list[int], content: bytes) -> bytes:
+    """Nest `content` of under 128 bytes in Protocol Buffers fields, the outermost first."""
+    for number in reversed(numbers):
+        tag = number << 3 | 2
+        content = bytes([tag & 0x7F | 0x80, tag >> 7, len(content)]) + content
+    return content
 
 
 class RetentionCheckTest(HistoryTestCase):
@@ -122,6 +131,25 @@ class RetentionCheckTest(HistoryTestCase):
         self.deletion.end = 19
         self.assert_violation("retention", "checkpoint stage=0 was deleted")
 
+    def test_accepts_release_after_a_completion_that_only_the_end_logs(self) -> None:
+        self.resuming_report["reused_stages"] = []
+        self.deletion.end = 19
+        for decision in self.decisions:
+            decision.records[:] = [
+                record
+                for record in decision.records
+                if record["kind"] != "reused" and record.get("stage") != 1
+            ]
+        self.assert_violation("retention", "checkpoint stage=0 was deleted")
+        job_id = b"\x09" + bytes.fromhex(JOB_ID)[::-1]
+        retained_sink = encode_fields([233, 2, 4, 2], b"\x08\x01")
+        end = job_id + encode_fields([12], b"") + retained_sink
+
+        entry = decode_decision(1, encode_fields([3, 2, 2, 2], end))
+        self.decisions[4].records.extend(entry.records)
+
+        self.assertNotIn("retention", find_violations(History(self.events)))
+
     def test_rejects_deletion_of_reused_object(self) -> None:
         self.deletion.end = 24
         self.assert_violation("retention", f"reuses {CHECKPOINT}, which was deleted")
@@ -156,14 +184,11 @@ class RetentionCheckTest(HistoryTestCase):
             "cleanup", "remains", create_request("PUT_OBJECT", path, 18)
         )
 
-    def test_accepts_only_committed_file_list(self) -> None:
+    def test_rejects_remaining_file_list(self) -> None:
         self.final_state.temporary_objects.append(FILE_LIST)
         self.events.append(create_request("PUT_OBJECT", FILE_LIST, 15))
-        commit = self.decisions[3].records[0]
-        commit["file_list_ids"] = {"files": ["0d"]}
+        self.decisions[3].records[0]["file_list_ids"] = {"files": ["0e"]}
         self.assert_violation("cleanup", "remains")
-        commit["file_list_ids"] = {"files": ["0e"]}
-        self.assertEqual({}, find_violations(History(self.events)))
 
     def test_rejects_marker_without_all_files(self) -> None:
         read = replace(self.export_read, files={"_manifest.json": ""})

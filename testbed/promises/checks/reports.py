@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline, get_node_name
-from promises.decision_log import FILE_LIST_SUFFIX
 from promises.history import ProcessEvent
 
 # The default worker timeout of 3 s, and 1 s of slack.
@@ -177,17 +176,6 @@ def check_store_outages(timeline: Timeline) -> Iterator[str]:
                     yield f"{job} was still {state} during the store outage from {outage.time:.3f}, by {call.operation}"
 
 
-def is_committed_file_list(job: Job, path: str) -> bool:
-    """docs/storage.md: a committed part stays on S3, also one that only lists named files."""
-    commit = job.find_record("commit")
-    if not commit or not path.endswith(FILE_LIST_SUFFIX):
-        return False
-    output_name, object_id = path.split("/")[-3:-1]
-    return job.get_final_state() == "completed" and object_id in commit.fields[
-        "file_list_ids"
-    ].get(output_name, [])
-
-
 def check_cleanup(timeline: Timeline) -> Iterator[str]:
     """An ended job leaves no object in the store, except uploads that arrived after its second cleanup."""
     remainders = [
@@ -209,8 +197,6 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
         )
         if job is None:
             yield f"{path} belongs to no job"
-            continue
-        if is_committed_file_list(job, path):
             continue
         ended = (
             job.find_record("ended")

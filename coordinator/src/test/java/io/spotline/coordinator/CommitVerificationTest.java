@@ -18,10 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -97,7 +99,6 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("The successor cannot rule out that the pending attempt publishes the output.")
     void cancelsDeniedPublicationAfterALeaderChangeDuringAnAttempt() throws Exception {
         String jobId = runJobUntilPublicationIsDenied();
         UnreliableStore.LookupListener denial = group.store.lookupListener;
@@ -135,10 +136,56 @@ class CommitVerificationTest extends SingleMemberFixture {
                         .getFirst();
 
         Files.writeString(LocalFiles.listChildren(attempt).getFirst(), "x\n");
+
+        assertPublicationFails(jobId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "_manifest.json", "rows/part-00001.txt"})
+    void failsJobWhoseStagedPathIsDeleted(String stagedPath) throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        throw new StoreAccessDeniedException(uri, new AccessDeniedException(uri));
+                    }
+                };
+
+        LocalFiles.deleteTree(getStagingDirectory(jobId).resolve(stagedPath));
+
+        assertPublicationFails(jobId);
+    }
+
+    @Test
+    void failsJobWhoseAttemptsAndStagedPartsAreDeleted() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+
+        LocalFiles.deleteTree(getStagingDirectory(jobId).resolve("rows"));
+        LocalFiles.deleteTree(getAttemptsDirectory("output", jobId).resolve("rows"));
+
+        assertPublicationFails(jobId);
+    }
+
+    @Test
+    void failsJobWhoseStagedLinkIsReplacedByADamagedCopy() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+        Path part = getStagingDirectory(jobId).resolve("rows/part-00001.txt");
+
+        Files.delete(part);
+        Files.writeString(part, "x\n");
+
+        assertPublicationFails(jobId);
+    }
+
+    private void assertPublicationFails(String jobId) throws Exception {
         group.store.lookupListener = _ -> {};
 
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("failed");
         assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    private Path getStagingDirectory(String jobId) throws IOException {
+        return findStagingDirectory(getAttemptsDirectory("output", jobId)).orElseThrow();
     }
 
     private String runJobUntilPublicationIsDenied() throws Exception {
@@ -164,8 +211,13 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     private static boolean hasStagingDirectory(Path attempts) throws IOException {
+        return findStagingDirectory(attempts).isPresent();
+    }
+
+    private static Optional<Path> findStagingDirectory(Path attempts) throws IOException {
         return LocalFiles.listChildren(attempts).stream()
-                .anyMatch(path -> path.toString().contains("/.staging-"));
+                .filter(path -> path.toString().contains("/.staging-"))
+                .findFirst();
     }
 
     @Test
@@ -241,11 +293,14 @@ class CommitVerificationTest extends SingleMemberFixture {
         Path attempts = getAttemptsDirectory("output", jobId);
         CountDownLatch publicationStart = new CountDownLatch(1);
         CountDownLatch tenureEnd = new CountDownLatch(1);
+        CountDownLatch lookupEnd = new CountDownLatch(1);
         group.store.lookupListener =
                 uri -> {
-                    if (uri.endsWith(OutputLayout.MANIFEST_NAME) && hasStagingDirectory(attempts)) {
+                    if (uri.endsWith("/output/" + OutputLayout.MANIFEST_NAME)
+                            && hasStagingDirectory(attempts)) {
                         publicationStart.countDown();
                         tenureEnd.await();
+                        lookupEnd.countDown();
                     }
                 };
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
@@ -256,7 +311,7 @@ class CommitVerificationTest extends SingleMemberFixture {
         group.stopMember(0);
         tenureEnd.countDown();
 
-        waitUntil("the output is published", () -> Files.exists(directory.resolve("output/rows")));
+        waitUntil("the publication continues", () -> lookupEnd.getCount() == 0);
     }
 
     @Test

@@ -169,6 +169,16 @@ public interface ObjectStore extends AutoCloseable {
      */
     boolean putIfAbsent(String uri, byte[] content) throws IOException;
 
+    /**
+     * As {@link #putIfAbsent(String, byte[])}, and tells {@code guard} whether the write may have
+     * been applied. Once S3 has refused it, the next attempt begins only when the store accepts a
+     * request that cannot take effect.
+     */
+    default boolean putIfAbsent(String uri, byte[] content, WriteGuard guard) throws IOException {
+        guard.beginAttempt();
+        return putIfAbsent(uri, content);
+    }
+
     /** Deletes the object if it exists. */
     default void deleteObject(String uri) throws IOException {
         deleteObjects(List.of(uri));

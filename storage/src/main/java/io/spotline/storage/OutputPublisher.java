@@ -16,8 +16,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -28,19 +26,9 @@ import java.util.stream.Collectors;
  */
 public final class OutputPublisher {
     private final ObjectStore store;
-    private final LongConsumer publicationListener;
 
     public OutputPublisher(ObjectStore store) {
-        this(store, _ -> {});
-    }
-
-    /**
-     * {@code publicationListener} receives the id of each job whose output this object finds
-     * published, or may have published.
-     */
-    public OutputPublisher(ObjectStore store, LongConsumer publicationListener) {
         this.store = store;
-        this.publicationListener = publicationListener;
     }
 
     /**
@@ -97,7 +85,7 @@ public final class OutputPublisher {
 
     /**
      * Takes every step of a publication but the atomic one. Returns the name of the staging
-     * directory for {@link #publishOutput(OutputCommit, String, BooleanSupplier)}; "" on S3.
+     * directory for {@link #publishOutput(OutputCommit, String, PublicationGuard)}; "" on S3.
      */
     public String stageOutput(OutputCommit commit) throws IOException {
         String outputUri = commit.outputUri();
@@ -119,15 +107,31 @@ public final class OutputPublisher {
     public void verifyPendingParts(
             OutputCommit commit, String stagingName, Set<ObjectInfo> verifiedObjects)
             throws IOException {
-        // Another leader can publish during the verification, and a user then move the parts.
-        if (isPublicationPending(commit, stagingName)
-                && !new PartVerifier(store, commit, Map.of(), verifiedObjects)
-                        .findDamagedParts()
-                        .isEmpty()
-                && !areAllPartsAbsent(commit)
-                && isPublicationPending(commit, stagingName)) {
-            throw new ObjectChangedException(
-                    OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()), null);
+        if (!isPublicationPending(commit, stagingName)) {
+            return;
+        }
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
+        try {
+            // Only on S3 does the move of a published output remove the parts.
+            if (!new PartVerifier(store, commit, Map.of(), verifiedObjects)
+                            .findDamagedParts()
+                            .isEmpty()
+                    && !(StorageUris.isS3Uri(attemptsUri) && areAllPartsAbsent(commit))) {
+                throw new ObjectChangedException(attemptsUri, null);
+            }
+            if (!stagingName.isEmpty()) {
+                OutputManifest manifest =
+                        FileLists.expandLists(
+                                store,
+                                OutputManifest.createManifest(commit, attemptsUri),
+                                attemptsUri);
+                StagingDirectory.verifyDirectory(store, attemptsUri, stagingName, manifest);
+            }
+        } catch (ObjectChangedException | ObjectNotFoundException e) {
+            // Another leader can publish during the verification, and a user then move the parts.
+            if (isPublicationPending(commit, stagingName)) {
+                throw e;
+            }
         }
     }
 
@@ -165,21 +169,20 @@ public final class OutputPublisher {
 
     /**
      * As {@link #publishOutput(OutputCommit)}. If a part is absent right after the manifest's PUT,
-     * {@code isCurrentLeader} decides: with true, a user is moving the new output, and the
-     * publication has succeeded; with false, the manifest may be stale, and is withdrawn.
+     * {@link PublicationGuard#isCurrentLeader} decides: with true, a user is moving the new output,
+     * and the publication has succeeded; with false, the manifest may be stale, and is withdrawn.
      *
      * @param stagingName from {@link #stageOutput}, or "". That directory is published at most
      *     once.
      */
-    public void publishOutput(
-            OutputCommit commit, String stagingName, BooleanSupplier isCurrentLeader)
+    public void publishOutput(OutputCommit commit, String stagingName, PublicationGuard guard)
             throws IOException {
         if (StorageUris.isS3Uri(commit.outputUri())) {
-            publishManifest(commit, isCurrentLeader);
+            publishManifest(commit, guard);
         } else {
             DirectoryObjectStore.runOperation(
                     commit.outputUri(),
-                    directory -> publishDirectory(commit, stagingName, directory));
+                    directory -> publishDirectory(commit, stagingName, directory, guard));
         }
     }
 
@@ -197,11 +200,12 @@ public final class OutputPublisher {
             return;
         }
         store.abortUploads(attemptsUri);
-        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        Set<String> presentUris = listLengths(attemptsUri).keySet();
+        Set<String> uris = new HashSet<>(presentUris);
         uris.removeIf(OutputLayout.createAttemptMatcher(commit).negate());
         OutputManifest parts = OutputManifest.createManifest(commit, outputUri);
         uris.removeAll(listPartUris(outputUri, parts));
-        // A committed file list stands for its whole directory.
+        // A committed file list stands for its whole directory. Only the publication reads it.
         NavigableSet<String> sortedUris = new TreeSet<>(uris);
         for (OutputManifest.Entry part : parts.files()) {
             if (FileLists.isFileList(part)) {
@@ -210,6 +214,10 @@ public final class OutputPublisher {
                 sortedUris.tailSet(prefix).stream()
                         .takeWhile(uri -> uri.startsWith(prefix))
                         .forEach(uris::remove);
+                String listUri = StorageUris.joinUri(outputUri, part.object());
+                if (presentUris.contains(listUri)) {
+                    uris.add(listUri);
+                }
             }
         }
         deleteUnlistedObjects(outputUri, uris);
@@ -242,8 +250,7 @@ public final class OutputPublisher {
                 .collect(Collectors.toSet());
     }
 
-    private void publishManifest(OutputCommit commit, BooleanSupplier isCurrentLeader)
-            throws IOException {
+    private void publishManifest(OutputCommit commit, PublicationGuard guard) throws IOException {
         String outputUri = commit.outputUri();
         String manifestUri = OutputLayout.getManifestUri(outputUri);
         OutputManifest parts = OutputManifest.createManifest(commit, outputUri);
@@ -257,40 +264,66 @@ public final class OutputPublisher {
                     return;
                 }
                 manifest = FileLists.expandLists(store, parts, outputUri);
-                checkParts(commit, manifest, outputUri);
-                if (putManifest(commit, manifest, isCurrentLeader) || isPublished(commit)) {
+                if (putManifest(commit, manifest, guard) || isPublished(commit)) {
                     break;
                 }
                 if (store.findObject(manifestUri).isPresent() && !isPublished(commit)) {
                     throw new OutputConflictException(
                             outputUri, manifestUri + " has another origin");
                 }
+            } catch (ObjectNotFoundException | ObjectChangedException e) {
+                // Another leader can have published the output, and deleted its file lists.
+                if (!isPublished(commit)) {
+                    throw e;
+                }
+                return;
             } catch (OutputConflictException e) {
                 if (!deleteOrphanedManifest(outputUri)) {
                     throw e;
                 }
             }
         }
-        withdrawStaleManifest(commit, manifest, isCurrentLeader);
+        withdrawStaleManifest(commit, manifest, guard);
     }
 
     private boolean putManifest(
-            OutputCommit commit, OutputManifest manifest, BooleanSupplier isCurrentLeader)
+            OutputCommit commit, OutputManifest manifest, PublicationGuard guard)
             throws IOException {
+        var partGuard =
+                new WriteGuard() {
+                    boolean mayBeApplied;
+
+                    @Override
+                    public boolean wasRefused() {
+                        return guard.wasRefused();
+                    }
+
+                    @Override
+                    public void beginAttempt() throws IOException {
+                        guard.beginAttempt();
+                        try {
+                            checkParts(commit, manifest, commit.outputUri());
+                        } catch (IOException e) {
+                            guard.abortAttempt();
+                            throw e;
+                        }
+                        mayBeApplied = true;
+                    }
+
+                    @Override
+                    public void recordRefusal() throws IOException {
+                        mayBeApplied = false;
+                        guard.recordRefusal();
+                    }
+                };
         try {
-            boolean isWritten =
-                    store.putIfAbsent(
-                            OutputLayout.getManifestUri(commit.outputUri()), manifest.encodeJson());
-            if (isWritten) {
-                publicationListener.accept(commit.jobId());
-            }
-            return isWritten;
-        } catch (StoreAccessDeniedException e) {
-            throw e;
+            return store.putIfAbsent(
+                    OutputLayout.getManifestUri(commit.outputUri()),
+                    manifest.encodeJson(),
+                    partGuard);
         } catch (IOException e) {
-            publicationListener.accept(commit.jobId());
-            // The PUT may have been applied, and a former leader does not call again.
-            if (!isCurrentLeader.getAsBoolean()) {
+            // A former leader does not call again.
+            if (partGuard.mayBeApplied && !guard.isCurrentLeader()) {
                 withdrawStaleManifest(commit, manifest, () -> false);
             }
             throw e;
@@ -302,13 +335,13 @@ public final class OutputPublisher {
      * and a user deleted it. Then {@code manifest} lists absent parts.
      */
     private void withdrawStaleManifest(
-            OutputCommit commit, OutputManifest manifest, BooleanSupplier isCurrentLeader)
+            OutputCommit commit, OutputManifest manifest, PublicationGuard guard)
             throws IOException {
         String outputUri = commit.outputUri();
         try {
             checkParts(commit, manifest, outputUri);
         } catch (ObjectNotFoundException e) {
-            if (isCurrentLeader.getAsBoolean()) {
+            if (guard.isCurrentLeader()) {
                 return;
             }
             Optional<ObjectInfo> version = store.findObject(OutputLayout.getManifestUri(outputUri));
@@ -366,7 +399,8 @@ public final class OutputPublisher {
         }
     }
 
-    private Path publishDirectory(OutputCommit commit, String stagingName, Path outputDirectory)
+    private Path publishDirectory(
+            OutputCommit commit, String stagingName, Path outputDirectory, PublicationGuard guard)
             throws IOException {
         String outputUri = commit.outputUri();
         Path attemptsDirectory =
@@ -378,19 +412,16 @@ public final class OutputPublisher {
                                 stagingName.isEmpty()
                                         ? stageDirectory(commit, outputDirectory)
                                         : stagingName),
-                        outputDirectory);
-                publicationListener.accept(commit.jobId());
+                        outputDirectory,
+                        guard);
             }
         } catch (IOException e) {
-            if (!Files.exists(attemptsDirectory.resolve(stagingName))) {
-                publicationListener.accept(commit.jobId());
-            }
             if (!stagingName.isEmpty() && Files.notExists(attemptsDirectory.resolve(stagingName))) {
                 // On the right volume, only the publication removes it. A user may have moved that.
                 new OutputMarker(outputUri, commit.jobId()).verifyMarker();
-                if (!isPublished(commit) && areAllPartsAbsent(commit)) {
+                if (!isPublished(commit) && (guard.isUnpublished() || areAllPartsAbsent(commit))) {
                     throw new ObjectNotFoundException(
-                            StorageUris.formatFileUri(attemptsDirectory), e);
+                            StorageUris.formatFileUri(attemptsDirectory.resolve(stagingName)), e);
                 }
             } else {
                 // The order matters: another leader can publish between the two checks.
@@ -428,9 +459,6 @@ public final class OutputPublisher {
                             + manifest.get().commitId()
                             + " of job "
                             + manifest.get().jobId());
-        }
-        if (manifest.isPresent()) {
-            publicationListener.accept(commit.jobId());
         }
         return manifest.isPresent();
     }

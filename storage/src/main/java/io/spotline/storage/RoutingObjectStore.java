@@ -89,6 +89,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean putIfAbsent(String uri, byte[] content, WriteGuard guard) throws IOException {
+        return selectStore(uri).putIfAbsent(uri, content, guard);
+    }
+
+    @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
         selectStore(object.uri()).deleteVersion(object);
     }

@@ -1,23 +1,17 @@
 package io.spotline.storage;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
@@ -35,6 +29,7 @@ final class S3ObjectStore implements ObjectStore {
     private final S3Requests requests;
     private final S3Uploader uploader;
     private final S3Deleter deleter;
+    private final S3ConditionalWriter conditionalWriter;
     private final long partBytes;
 
     /** {@code uri} is only for the message about an invalid configuration. */
@@ -44,6 +39,7 @@ final class S3ObjectStore implements ObjectStore {
         requests = new S3Requests(client, credentials, config);
         deleter = new S3Deleter(client, requests);
         uploader = new S3Uploader(client, requests, config.partBytes());
+        conditionalWriter = new S3ConditionalWriter(client, requests, uploader, deleter);
         partBytes = config.partBytes();
     }
 
@@ -178,72 +174,12 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public boolean putIfAbsent(String uri, byte[] content) throws IOException {
-        AtomicInteger unrefusedPutCount = new AtomicInteger();
-        try {
-            return sendConditionalPut(uri, content, unrefusedPutCount);
-        } catch (StoreAccessDeniedException e) {
-            // To the caller, a denial proves that nothing has been written.
-            throw unrefusedPutCount.get() == 0 ? e : new StoreUnavailableException(uri, e);
-        }
+        return conditionalWriter.putIfAbsent(uri, content);
     }
 
-    private boolean sendConditionalPut(String uri, byte[] content, AtomicInteger unrefusedPutCount)
-            throws IOException {
-        var body = S3Uploader.Body.wrapBytes(content);
-        return requests.sendWithRetries(
-                uri,
-                progress -> {
-                    unrefusedPutCount.incrementAndGet();
-                    try {
-                        deleter.recordVersionId(
-                                uri, uploader.sendPut(uri, body, "*", progress).versionId());
-                        return true;
-                    } catch (SdkException | UncheckedIOException e) {
-                        int status = e instanceof S3Exception refusal ? refusal.statusCode() : 0;
-                        if (status >= 300 && status < 500) {
-                            unrefusedPutCount.decrementAndGet();
-                        }
-                        if (status != 0 && status != 409 && status != 412) {
-                            throw e;
-                        }
-                        // The existing object may come from an attempt whose reply was lost.
-                        boolean hasContent;
-                        try {
-                            hasContent = compareContent(uri, content, e);
-                        } catch (SdkClientException _) {
-                            // MinIO closes the connection after it has refused an empty PUT, and
-                            // would do so again after the next one.
-                            hasContent = compareContent(uri, content, e);
-                        }
-                        // Only status 412 shows that the store has evaluated the condition.
-                        if (!hasContent && status != 412) {
-                            throw new IOException("the conditional PUT failed: " + e, e);
-                        }
-                        return hasContent;
-                    }
-                });
-    }
-
-    private boolean compareContent(String uri, byte[] content, Exception putFailure)
-            throws IOException {
-        String bucket = StorageUris.getBucket(uri);
-        String key = StorageUris.getKey(uri);
-        try (var response = client.getObject(get -> get.bucket(bucket).key(key))) {
-            if (response.response().contentLength() != content.length) {
-                response.abort();
-                return false;
-            }
-            byte[] storedContent = response.readAllBytes();
-            if (storedContent.length != content.length) {
-                throw new EOFException("the response ended at offset=" + storedContent.length);
-            }
-            return Arrays.equals(storedContent, content);
-        } catch (S3Exception e) {
-            if (e.statusCode() == 404) {
-                throw new IOException("the conditional PUT failed: " + putFailure, putFailure);
-            }
-            throw e;
-        }
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content, WriteGuard guard) throws IOException {
+        return conditionalWriter.putIfAbsent(uri, content, guard);
     }
 
     @Override

@@ -190,6 +190,11 @@ final class S3Requests {
         }
     }
 
+    /** Returns or throws the exception that the last retry of {@code failure} would give. */
+    StorageException translateFailure(String uri, Exception failure) throws StorageException {
+        return classifyFailure(uri, failure).finalFailure();
+    }
+
     /** Throws if a retry cannot succeed. */
     private Retry classifyFailure(String uri, Exception failure) throws StorageException {
         return switch (failure) {

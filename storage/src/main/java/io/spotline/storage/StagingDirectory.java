@@ -1,13 +1,16 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
@@ -89,7 +92,7 @@ final class StagingDirectory implements AutoCloseable {
     /** Adds the manifest and renames. Fails unless {@code directory} is absent or empty. */
     void publishTo(Path directory) throws IOException {
         sealDirectory();
-        renameDirectory(root, directory);
+        renameDirectory(root, directory, new WriteGuard() {});
     }
 
     /** Adds the manifest, and returns the name under which this directory outlives the object. */
@@ -110,10 +113,63 @@ final class StagingDirectory implements AutoCloseable {
     }
 
     /** Fails unless {@code directory} is absent or empty. */
-    static void renameDirectory(Path stagedDirectory, Path directory) throws IOException {
+    static void renameDirectory(Path stagedDirectory, Path directory, WriteGuard guard)
+            throws IOException {
         Path target = resolveTarget(directory);
-        Files.move(stagedDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+        if (guard.wasRefused()) {
+            for (Path path :
+                    List.of(
+                            LocalFiles.getParent(target),
+                            LocalFiles.getParent(stagedDirectory),
+                            stagedDirectory)) {
+                path.getFileSystem().provider().checkAccess(path, AccessMode.WRITE);
+            }
+        }
+        guard.beginAttempt();
+        boolean wasStaged = Files.exists(stagedDirectory);
+        try {
+            Files.move(stagedDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            // NFS reports an error for the retransmission of a rename that it has applied.
+            if (!wasStaged || Files.exists(stagedDirectory)) {
+                guard.recordRefusal();
+            }
+            throw e;
+        }
         LocalFiles.syncPath(LocalFiles.getParent(target));
+    }
+
+    /**
+     * Throws {@link ObjectNotFoundException} or {@link ObjectChangedException} unless the directory
+     * {@code stagingName} holds {@code manifest} and its files. The caller has verified the
+     * attempts, so a link to one is not read.
+     */
+    static void verifyDirectory(
+            ObjectStore store, String attemptsUri, String stagingName, OutputManifest manifest)
+            throws IOException {
+        String stagingUri = StorageUris.joinUri(attemptsUri, stagingName);
+        String manifestUri = OutputLayout.getManifestUri(stagingUri);
+        if (!Arrays.equals(
+                store.readBytes(manifestUri), manifest.convertToPlainLayout().encodeJson())) {
+            throw new ObjectChangedException(manifestUri, null);
+        }
+        Path attemptsDirectory = StorageUris.getPath(attemptsUri);
+        ParallelTransfers.transferAll(
+                manifest.files(),
+                file -> {
+                    ObjectInfo object =
+                            store.headObject(StorageUris.joinUri(stagingUri, file.path()));
+                    boolean isLink =
+                            DirectoryObjectStore.runOperation(
+                                    object.uri(),
+                                    path ->
+                                            Files.isSameFile(
+                                                    path,
+                                                    attemptsDirectory.resolve(file.object())));
+                    if (!isLink && !new OutputReader(store).hasContent(object, file)) {
+                        throw new ObjectChangedException(object.uri(), null);
+                    }
+                });
     }
 
     /**

@@ -15,6 +15,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A leader dies during the PUT of a manifest. */
 class InterruptedPublicationIT extends WorkerFaultFixture {
     @Test
+    void failsJobWhosePartsWereDeletedWhileThePutWasRefused() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.SLOW_DOWN)
+                        .withCount(Integer.MAX_VALUE));
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.awaitReport(
+                jobId, "the job stalls", job -> job.getStallReason().contains("cannot publish"));
+
+        cluster.store.deletePrefix(OUTPUT_URI);
+        cluster.revokeLeader(List.of());
+        cluster.storeFaults.clearRules();
+
+        cluster.awaitState(jobId, JobStates.FAILED);
+        assertThat(cluster.store.findObject(OutputLayout.getManifestUri(OUTPUT_URI))).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail("The store looks the same as after the move of a published output")
     void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
         startCluster();

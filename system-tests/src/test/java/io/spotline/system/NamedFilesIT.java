@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
-import io.spotline.storage.FileLists;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputManifest;
@@ -71,12 +70,7 @@ class NamedFilesIT {
             waitUntil(
                     "only the committed files remain",
                     () ->
-                            cluster.store.listObjects(TestCluster.OUTPUT_URI + "/_parts/").stream()
-                                            .filter(
-                                                    object ->
-                                                            !object.uri()
-                                                                    .endsWith(FileLists.SUFFIX))
-                                            .count()
+                            cluster.store.listObjects(TestCluster.OUTPUT_URI + "/_parts/").size()
                                     == manifest.files().size());
         }
     }

@@ -215,7 +215,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
 
     /** Returns once the record with {@code sequence} is in the log, however long that takes. */
     void awaitLogged(long sequence) throws IOException, InterruptedException {
-        if (sequence > loggedSequence) {
+        if (sequence > getLoggedSequence()) {
             Futures.awaitResult(flushAsync());
         }
     }

@@ -47,7 +47,6 @@ import java.util.stream.IntStream;
 final class JobPublisher {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration DENIED_RETRY_DELAY = Duration.ofSeconds(2);
-    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MARKER_POLL_INTERVAL = Duration.ofMillis(2);
     private static final long CONTENT_OBJECT_ID = 1;
@@ -67,24 +66,10 @@ final class JobPublisher {
     private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    /** The jobs with a decided commit whose output is known never to have been visible. */
-    private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
-
-    /** The jobs that this leader has been denied to publish, and cannot have published since. */
-    private final Set<Long> deniedJobIds = ConcurrentHashMap.newKeySet();
-
-    private final Set<Long> cancelledJobIds = ConcurrentHashMap.newKeySet();
-
     JobPublisher(Leader leader, ObjectStore store) {
         this.leader = leader;
         this.store = store;
-        publisher =
-                new OutputPublisher(
-                        store,
-                        jobId -> {
-                            unpublishedJobIds.remove(jobId);
-                            deniedJobIds.remove(jobId);
-                        });
+        publisher = new OutputPublisher(store);
     }
 
     /** Returns why the job's verification or publication is being retried. */
@@ -177,7 +162,7 @@ final class JobPublisher {
                         "a part changed after its verification: " + e.getMessage(), e);
             }
             verifyMarker(submission);
-            unpublishedJobIds.add(job.getJobId());
+            decision.setIsUnpublished(true);
         }
         leader.getAppender()
                 .proposeRecords(
@@ -257,80 +242,34 @@ final class JobPublisher {
     void publishJob(JobSubmitted submission, CommitDecided decision)
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
-        if (findDenialState(job.getJobId()).orElse(false)) {
-            unpublishedJobIds.add(job.getJobId());
-        }
+        PublicationAttempts attempts =
+                new PublicationAttempts(
+                        leader,
+                        publisher,
+                        convertCommit(job, decision),
+                        decision,
+                        getVerifiedObjects(job.getJobId()));
         retryStep(
                 job,
                 () -> {
-                    if (cancelledJobIds.contains(job.getJobId())
-                            && unpublishedJobIds.contains(job.getJobId())) {
-                        endJob(job, JobReport.newBuilder().setState(JobStates.CANCELLED));
-                        return;
-                    }
                     try {
-                        publishOutput(submission, decision);
+                        publishOutput(submission, decision, attempts);
                     } catch (StoreAccessDeniedException e) {
-                        deniedJobIds.add(job.getJobId());
-                        if (unpublishedJobIds.contains(job.getJobId())) {
-                            commitDenialState(job.getJobId(), true);
-                        }
+                        attempts.recordDenial();
                         throw e;
                     }
                     endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
                 });
     }
 
-    /**
-     * Cancels a job whose publication the store has denied, between two attempts. Returns once the
-     * job has ended, or its output may be visible.
-     */
-    void cancelDeniedPublication(long jobId) throws IOException, InterruptedException {
-        if (deniedJobIds.contains(jobId)) {
-            cancelledJobIds.add(jobId);
-            while (unpublishedJobIds.contains(jobId) && isLeadingJob(jobId)) {
-                leader.awaitJobEnd(jobId, RETRY_DELAY);
-            }
-        }
-    }
-
-    private Optional<Boolean> findDenialState(long jobId) {
-        return leader.getState()
-                .findJob(jobId)
-                .flatMap(job -> job.findRecord(RecordCase.PUBLICATION_DENIED))
-                .map(MetadataRecord::getPublicationDenied);
-    }
-
-    private void commitDenialState(long jobId, boolean isDenied)
-            throws IOException, InterruptedException {
-        if (findDenialState(jobId).orElse(false) != isDenied) {
-            leader.getAppender()
-                    .commitRecord(
-                            leader.getClock().createRecord(jobId).setPublicationDenied(isDenied));
-        }
-    }
-
-    /** Precedes an attempt, so that no successor or recovered group cancels a visible output. */
-    private void clearDenialState(long jobId) throws IOException, InterruptedException {
-        if (findDenialState(jobId).isPresent()) {
-            commitDenialState(jobId, false);
-            if (!leader.awaitLogged(leader.getState().getPosition().getSequence(), LOG_TIMEOUT)) {
-                throw new IOException(
-                        "the decision log was not written within timeout=" + LOG_TIMEOUT);
-            }
-        }
-    }
-
     /** Releases the state of a job that has ended. */
     void removeJob(long jobId) {
         verifiedObjectsByJobId.remove(jobId);
         rejectionCountsByJobId.remove(jobId);
-        unpublishedJobIds.remove(jobId);
-        deniedJobIds.remove(jobId);
-        cancelledJobIds.remove(jobId);
     }
 
-    private void publishOutput(JobSubmitted submission, CommitDecided decision)
+    private void publishOutput(
+            JobSubmitted submission, CommitDecided decision, PublicationAttempts attempts)
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
         OutputCommit commit = convertCommit(job, decision);
@@ -342,18 +281,13 @@ final class JobPublisher {
             throw new ObjectChangedException(
                     OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId()), null);
         }
-        publisher.verifyPendingParts(
-                commit, decision.getStagingName(), getVerifiedObjects(job.getJobId()));
-        clearDenialState(job.getJobId());
+        attempts.verifyParts();
         // The end of the tenure must not interrupt the withdrawal of a stale manifest.
         CompletableFuture<Boolean> publication = new CompletableFuture<>();
         Thread.startVirtualThread(
                 () -> {
                     try {
-                        publisher.publishOutput(
-                                commit,
-                                decision.getStagingName(),
-                                () -> isLeadingJob(job.getJobId()));
+                        publisher.publishOutput(commit, decision.getStagingName(), attempts);
                         publication.complete(true);
                     } catch (IOException | RuntimeException | Error e) {
                         publication.completeExceptionally(e);
@@ -365,8 +299,8 @@ final class JobPublisher {
             // The parts existed at the decision, and only a published output is a user's to move.
             if (!decision.getIsVerified()
                     || !StorageUris.isS3Uri(job.getOutputUri())
-                    || unpublishedJobIds.contains(job.getJobId())
-                    || deniedJobIds.contains(job.getJobId())
+                    || attempts.isUnpublished()
+                    || attempts.wasRefused()
                     || !publisher.areAllPartsAbsent(commit)) {
                 throw e;
             }
@@ -394,10 +328,12 @@ final class JobPublisher {
             } catch (IOException e) {
                 String problem = "cannot publish the output; retrying: " + e;
                 if (!Thread.currentThread().isInterrupted()
+                        && leader.getState().isJobUnfinished(jobId)
                         && problemsByJobId.put(jobId, problem) == null) {
                     leader.getAppender().proposeLogMessage(jobId, problem);
                 }
-                Thread.sleep(deniedJobIds.contains(jobId) ? DENIED_RETRY_DELAY : RETRY_DELAY);
+                Thread.sleep(
+                        e instanceof StoreAccessDeniedException ? DENIED_RETRY_DELAY : RETRY_DELAY);
             }
         }
         problemsByJobId.remove(jobId);
@@ -427,20 +363,10 @@ final class JobPublisher {
                         leader.getClock()
                                 .createRecord(job.getJobId())
                                 .setJobEnded(report)
-                                .setIsCommitAbandoned(unpublishedJobIds.contains(job.getJobId())));
-    }
-
-    /** Returns whether a quorum confirms this leader, and no leader has ended the job. */
-    private boolean isLeadingJob(long jobId) {
-        try {
-            leader.getAppender().confirmLeadership();
-            return leader.getState().isJobUnfinished(jobId);
-        } catch (IOException _) {
-            return false;
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
+                                .setIsCommitAbandoned(
+                                        report.hasFailure()
+                                                && PublicationAttempts.hasUnpublishedCommit(
+                                                        leader, job.getJobId())));
     }
 
     static OutputCommit convertCommit(JobDefinition job, CommitDecided decision) {

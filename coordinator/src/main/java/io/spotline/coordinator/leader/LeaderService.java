@@ -164,10 +164,13 @@ public final class LeaderService {
                 && leader.queryScheduler((scheduler, _) -> scheduler.isAwaitingWorkers(), false)) {
             leader.awaitJobEnd(jobId, WORKER_POLL_INTERVAL);
         }
-        leader.getPublisher().cancelDeniedPublication(jobId);
         JobReport.Builder report = reporter.createReport(jobId).toBuilder();
         report.setState(JobStates.CANCELLED).clearStallReason();
-        appender.commitRecord(leader.getClock().createRecord(jobId).setJobEnded(report));
+        appender.commitRecord(
+                leader.getClock()
+                        .createRecord(jobId)
+                        .setJobEnded(report)
+                        .setIsCommitAbandoned(true));
         JobReport result = reporter.createReport(jobId);
         awaitDecision();
         if (!result.getState().equals(JobStates.CANCELLED)) {

@@ -7,6 +7,7 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectWriter;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
+import io.spotline.storage.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -154,6 +155,11 @@ public final class ClusterStore implements ObjectStore {
             verifyIdentity();
         }
         return sendChecked(uri, () -> store.putIfAbsent(uri, content));
+    }
+
+    @Override
+    public boolean putIfAbsent(String uri, byte[] content, WriteGuard guard) throws IOException {
+        return sendChecked(uri, () -> store.putIfAbsent(uri, content, guard));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.PublicationState;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
@@ -98,7 +99,7 @@ final class RetainedJob {
             return false;
         }
         return switch (record.getRecordCase()) {
-            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_DENIED -> true;
+            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
             case JOB_ENDED -> acceptsEnd(record);
             default -> {
                 Slot slot = findSlot(record);
@@ -112,9 +113,19 @@ final class RetainedJob {
         return switch (report.getState()) {
             case JobStates.COMPLETED -> sequencesBySlot.containsKey(COMMIT_SLOT);
             case JobStates.CANCELLED ->
-                    !sequencesBySlot.containsKey(COMMIT_SLOT) || end.getIsCommitAbandoned();
+                    !sequencesBySlot.containsKey(COMMIT_SLOT) || isPublicationDenied();
             default -> report.getState().equals(JobStates.FAILED);
         };
+    }
+
+    private boolean isPublicationDenied() {
+        return Optional.ofNullable(sequencesBySlot.get(new Slot(RecordCase.PUBLICATION_STATE, 0)))
+                .map(recordsBySequence::get)
+                .filter(
+                        state ->
+                                state.getRecord().getPublicationState()
+                                        == PublicationState.PUBLICATION_STATE_DENIED)
+                .isPresent();
     }
 
     void addRecord(StateRecord added) {
@@ -271,7 +282,7 @@ final class RetainedJob {
                     COMMIT_DECIDED,
                     JOB_ENDED,
                     OUTPUT_MARKED,
-                    PUBLICATION_DENIED,
+                    PUBLICATION_STATE,
                     REUSE_CHECKED,
                     DATA_SAVED,
                     DATA_RELEASED ->

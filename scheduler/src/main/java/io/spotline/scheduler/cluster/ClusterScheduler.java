@@ -344,7 +344,7 @@ public final class ClusterScheduler implements Scheduler {
             case REUSE_CHECKED -> components.reuser.applyCheck(job, record.getReuseChecked());
             case JOB_SUBMITTED,
                     OUTPUT_MARKED,
-                    PUBLICATION_DENIED,
+                    PUBLICATION_STATE,
                     DATA_SAVED,
                     DATA_RELEASED,
                     PRICE_CHANGED,

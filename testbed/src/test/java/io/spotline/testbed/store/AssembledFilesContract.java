@@ -137,7 +137,7 @@ interface AssembledFilesContract {
                 .containsExactly("listed/" + FILE_PATH);
         assertThat(directory.resolve("listed/" + FILE_PATH)).hasContent("attempt " + COMMITTED_ID);
         assertThat(getStore().listObjects(getBaseUri()))
-                .filteredOn(object -> !object.uri().matches(".*(json|file-list)"))
+                .filteredOn(object -> !object.uri().endsWith("json"))
                 .isEqualTo(
                         getStore().listObjects(outputUri + "/").stream()
                                 .filter(object -> object.uri().endsWith(FILE_PATH))

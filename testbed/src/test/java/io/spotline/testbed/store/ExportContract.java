@@ -362,6 +362,24 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
+    default void writesNothingBeforeTheAttemptThatFollowsARefusal() throws IOException {
+        String uri = getBaseUri() + "object";
+        RecordingGuard guard =
+                new RecordingGuard() {
+                    @Override
+                    public void beginAttempt() throws IOException {
+                        assertThat(getStore().findObject(uri)).isEmpty();
+                        super.beginAttempt();
+                    }
+                };
+        guard.recordRefusal();
+
+        assertThat(getStore().putIfAbsent(uri, new byte[] {1}, guard)).isTrue();
+
+        assertThat(guard.events).containsExactly("refusal", "attempt");
+    }
+
+    @Test
     default void requiresOnlyTheMatchedFilesOfAnExport() throws IOException {
         commitOutput("out", 1);
         exportOutput("out", "plain");

@@ -27,7 +27,9 @@ import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -553,7 +555,11 @@ abstract class ObjectStoreContract implements ExportContract {
                         Proxy.newProxyInstance(
                                 getClass().getClassLoader(),
                                 new Class<?>[] {ObjectStore.class},
-                                (_, method, arguments) -> {
+                                (proxy, method, arguments) -> {
+                                    if (isGuardedPut(method)) {
+                                        return InvocationHandler.invokeDefault(
+                                                proxy, method, arguments);
+                                    }
                                     if (method.getName().equals("putIfAbsent")) {
                                         store.deletePrefix(base + "out");
                                         method.invoke(store, arguments);
@@ -571,12 +577,20 @@ abstract class ObjectStoreContract implements ExportContract {
         assertThat(store.listObjects(base)).isEmpty();
     }
 
+    /** Its default method lets a proxy intercept the PUT after the guard's last check. */
+    private static boolean isGuardedPut(Method method) {
+        return method.getName().equals("putIfAbsent") && method.getParameterCount() == 3;
+    }
+
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
         return (ObjectStore)
                 Proxy.newProxyInstance(
                         getClass().getClassLoader(),
                         new Class<?>[] {ObjectStore.class},
-                        (_, method, arguments) -> {
+                        (proxy, method, arguments) -> {
+                            if (isGuardedPut(method)) {
+                                return InvocationHandler.invokeDefault(proxy, method, arguments);
+                            }
                             if (remainingCallCount.getAndDecrement() == 0) {
                                 duringPause.runStep();
                             }

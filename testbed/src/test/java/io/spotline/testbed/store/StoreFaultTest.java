@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputCommit;
@@ -27,9 +28,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -59,25 +58,48 @@ class StoreFaultTest extends StoreServerFixture {
         assertThat(new OutputReader(store).readManifest("s3://data/out").files()).hasSize(3);
     }
 
-    @Test
-    void reportsAPossiblePublicationOnlyOnceTheManifestWasSent() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW_DOWN", "CONFLICT", "DROP_REPLY"})
+    void reportsAPossiblePublicationOnlyOnceTheManifestWasSent(Action action) throws Exception {
         OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
-        List<Long> jobIds = new ArrayList<>();
+        RecordingGuard guard = new RecordingGuard();
         try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(20), SHORT_TIMEOUT)) {
-            OutputPublisher publisher = new OutputPublisher(client, jobIds::add);
-            faults.addRule(
-                    createRule("PUT", "_manifest", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
-            assertThatThrownBy(() -> publisher.publishOutput(commit))
-                    .isInstanceOf(StoreUnavailableException.class);
-            assertThat(jobIds).containsExactly(1L);
+            OutputPublisher publisher = new OutputPublisher(client);
+            faults.addRule(createRule("PUT", "_manifest", action).withCount(Integer.MAX_VALUE));
+            if (action == Action.DROP_REPLY) {
+                publisher.publishOutput(commit, "", guard);
+                assertThat(guard.events).containsExactly("attempt");
+            } else {
+                assertThatThrownBy(() -> publisher.publishOutput(commit, "", guard))
+                        .isInstanceOf(StoreUnavailableException.class);
+                assertThat(guard.events).containsExactly("attempt", "refusal");
+            }
 
-            jobIds.clear();
+            guard.events.clear();
             faults.addRule(
                     createRule("LIST", "out", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
-            assertThatThrownBy(() -> publisher.publishOutput(commit))
+            assertThatThrownBy(() -> publisher.publishOutput(commit, "", guard))
                     .isInstanceOf(StoreUnavailableException.class);
-            assertThat(jobIds).isEmpty();
+            assertThat(guard.events).isEmpty();
         }
+    }
+
+    @Test
+    void writesNoManifestIfThePartsAreDeletedDuringThrottling() throws Exception {
+        OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
+        faults.addRule(createRule("PUT", "_manifest", Action.SLOW_DOWN).withCount(3));
+        RecordingGuard guard =
+                new RecordingGuard() {
+                    @Override
+                    public void recordRefusal() throws IOException {
+                        store.deletePrefix("s3://data/out");
+                    }
+                };
+
+        assertThatThrownBy(() -> new OutputPublisher(store).publishOutput(commit, "", guard))
+                .isInstanceOf(ObjectNotFoundException.class);
+
+        assertThat(store.listObjects("s3://data/out/")).isEmpty();
     }
 
     @Test
