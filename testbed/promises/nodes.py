@@ -120,11 +120,14 @@ class Node:
                     clock_offset=time.time() - time.monotonic(),
                 )
             )
+            working_directory = log_path.with_name(f"{log_path.name}.cwd")
+            working_directory.mkdir()
+            (working_directory / "task-log").symlink_to(f"../{log_path.name}.tasks")
             with log_path.with_suffix(".log").open("w") as log:
                 self.process = subprocess.Popen(
                     [*self.command_prefix, self.workload.launcher, *arguments],
-                    env=self.environment | {"PROMISES_TASK_LOG": f"{log_path}.tasks"},
-                    cwd=self.recorder.directory,
+                    env=self.environment,
+                    cwd=working_directory,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

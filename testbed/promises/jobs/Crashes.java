@@ -1,8 +1,12 @@
 package promises;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,17 +18,21 @@ final class Crashes {
 
     /**
      * Consumes a crash trigger in {@code $PROMISES_TRIGGERS}, and returns its method. A job takes
-     * at most one, because the third crash of a task rightly fails it.
+     * at most one, because the third crash of a task rightly fails it. Only writes touch the
+     * files, because a stage that has read a changing file is not reused.
      */
     static Optional<String> takeTrigger(String tag) {
         String directory = System.getenv("PROMISES_TRIGGERS");
         try {
             for (String method : METHODS) {
-                File trigger = new File(directory, method);
-                if (trigger.exists()
-                        && new File(directory, "crashed-" + tag).createNewFile()
-                        && trigger.delete()) {
+                Path trigger = Path.of(directory, method);
+                try {
+                    Files.newOutputStream(trigger, StandardOpenOption.WRITE).close();
+                    Files.createFile(Path.of(directory, "crashed-" + tag));
+                    Files.delete(trigger);
                     return Optional.of(method);
+                } catch (NoSuchFileException | FileAlreadyExistsException _) {
+                    // The trigger is absent, or the job has already taken one.
                 }
             }
         } catch (IOException exception) {

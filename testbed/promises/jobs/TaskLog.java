@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import promises.CheckedJob.Row;
 
-/** Appends the start and end of each task attempt to the file {@code $PROMISES_TASK_LOG}. */
+/**
+ * Appends the start and end of each task attempt to {@code task-log} in the worker's working
+ * directory. An environment variable that differs between workers would prevent reuse.
+ */
 final class TaskLog {
     // Transient, because the clients set both after the job is planned, and neither affects a row.
     private final transient String tag;
@@ -76,7 +79,7 @@ final class TaskLog {
                         .formatted(tag, operatorName, partitionIndex, step, System.nanoTime());
         try {
             Files.writeString(
-                    Path.of(System.getenv("PROMISES_TASK_LOG")),
+                    Path.of("task-log"),
                     line,
                     StandardOpenOption.CREATE,
                     StandardOpenOption.APPEND);

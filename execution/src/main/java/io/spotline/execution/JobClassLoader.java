@@ -3,6 +3,8 @@ package io.spotline.execution;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.spotline.api.Job;
+import io.spotline.execution.external.ExternalReads;
+import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.jvm.EngineLibraries;
 import io.spotline.execution.jvm.JvmWideCalls;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Shows a job the JDK, the Spotline libraries for jobs, and its own jar. The engine's dependencies
  * are hidden, so a job can bundle other versions of them.
  */
-final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Listener {
+final class JobClassLoader extends URLClassLoader
+        implements ReflectionGuard.Listener, ReadProbes.Loader {
     static {
         registerAsParallelCapable();
     }
@@ -42,6 +45,8 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
     private final JobJar jar;
     private final CodeSource codeSource;
     private final Consumer<String> jvmWideCallListener;
+    private final ExternalReads externalReads;
+    private volatile boolean observesReads;
     private volatile boolean mayChangeJvm;
     private volatile boolean announcesParallelStreams;
 
@@ -57,7 +62,18 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
                 getPlatformClassLoader());
         this.jvmWideCallListener = jvmWideCallListener;
         codeSource = new CodeSource(getURLs()[0], (CodeSigner[]) null);
+        externalReads = new ExternalReads(codeSource.getLocation());
         jar = new JobJar(jarFile);
+    }
+
+    /** Call before the first class is loaded. */
+    void observeReads() {
+        observesReads = true;
+    }
+
+    @Override
+    public ExternalReads getExternalReads() {
+        return externalReads;
     }
 
     /** Makes a parallel stream count as a JVM-wide call; see {@link CommonPoolSize}. */
@@ -69,7 +85,8 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         if (name.startsWith("io.spotline.api.")
                 || name.startsWith("io.spotline.genomics.")
-                || name.equals(ReflectionGuard.class.getName())) {
+                || name.equals(ReflectionGuard.class.getName())
+                || name.equals(ReadProbes.class.getName())) {
             return Job.class.getClassLoader().loadClass(name);
         }
         String entryName = name.replace('.', '/') + ".class";
@@ -78,6 +95,7 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
             if (super.findResource(entryName) != null) {
                 announceJvmWideCall(
                         name + " is on the manifest's Class-Path, which is not examined");
+                externalReads.recordUnobservedClass(name);
             }
             return super.findClass(name);
         }
@@ -92,6 +110,9 @@ final class JobClassLoader extends URLClassLoader implements ReflectionGuard.Lis
         byte[] classFile = mayChangeJvm ? original : guardReflection(name, original);
         if (JAR_PATH_GETTERS.stream().anyMatch(new String(classFile, ISO_8859_1)::contains)) {
             jar.requireFileChecks();
+        }
+        if (observesReads) {
+            classFile = externalReads.observeClass(name, classFile);
         }
         definePackageOf(name);
         return defineClass(name, classFile, 0, classFile.length, codeSource);

@@ -88,6 +88,10 @@ public final class JobLoader {
                 && CommonPoolSize.needsJdkDefault(start)) {
             classLoader.announceParallelStreams();
         }
+        if (context instanceof DefinitionContext.Worker(JobStart start)
+                && start.getGraph().getHasCommands()) {
+            classLoader.observeReads();
+        }
         try {
             return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);
         } catch (InvalidJobException exception) {

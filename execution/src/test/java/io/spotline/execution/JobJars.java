@@ -53,13 +53,18 @@ public final class JobJars {
     /** Returns what a worker would receive for the job. */
     public static JobStart createJobStart(
             Path jar, Class<?> jobClass, Map<String, String> arguments) throws InvalidJobException {
-        try (LoadedJob job = JobLoader.loadJob(jar, jobClass.getName(), arguments)) {
+        return createJobStart(jar, jobClass.getName(), arguments);
+    }
+
+    public static JobStart createJobStart(Path jar, String className, Map<String, String> arguments)
+            throws InvalidJobException {
+        try (LoadedJob job = JobLoader.loadJob(jar, className, arguments)) {
             StageGraph graph = job.getStageGraph();
             return JobStart.newBuilder()
                     .setGraph(graph)
                     .setDefinition(
                             JobDefinition.newBuilder()
-                                    .setClassName(jobClass.getName())
+                                    .setClassName(className)
                                     .putAllArguments(arguments)
                                     .setFingerprint(graph.getFingerprint()))
                     .build();

@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Combines the digests of the files that commands name, as in {@code SideOutput.file_digests}. */
+/**
+ * Combines the digests of what commands and functions read, as in {@code SideOutput.file_digests}.
+ */
 public final class ProgramVersions {
     /** The entries pass through the leader and its replicated log. */
     public static final int MAX_FILE_COUNT = 256;
 
     /** Stands for all entries once they prove nothing. No file has an empty name. */
-    private static final String UNPROVEN_NAME = "";
+    public static final String UNPROVEN_NAME = "";
 
     private ProgramVersions() {}
 

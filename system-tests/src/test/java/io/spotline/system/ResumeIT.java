@@ -373,18 +373,53 @@ class ResumeIT {
     }
 
     @Test
-    void changedFileThatAFunctionReadsFailsTheSample() throws Exception {
+    void changedFileThatAFunctionReadsFailsTheJob() throws Exception {
+        job.writeFile("outlier", "");
+        // A sample would not notice this.
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "31 * number",
+                        "31 * number + (number == 123 ? Path.of(directory, \"outlier\").toFile().length() : 0)");
+        JobReport previous = completeRetainedJob(jar);
+        JobReport resumed = fixture.completeJob(jar, createResumeOptions(previous), Map.of());
+        assertThat(findStage(resumed, "hash").getReused()).isTrue();
+        job.writeFile("outlier", "1");
+
+        checkStaleReuse(previous, jar, "hash", "has changed on the workers");
+    }
+
+    @Test
+    void stageThatListsADirectoryRunsAgain() throws Exception {
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "31 * number",
+                        "31 * number + (number == 123 ? Path.of(directory).toFile().list().length : 0)");
+        JobReport previous = completeRetainedJob(jar);
+        job.writeFile("added", "");
+
+        checkRerun(resumeChangedJob(previous, jar, Map.of()), "hash", "such as a directory");
+    }
+
+    @Test
+    void functionThatReadsTheClockFailsTheSample() throws Exception {
         job.writeFile("slow", "");
         Path jar =
                 job.buildJar(
                         ResumableJob.BUG,
                         ResumableJob.FIX,
                         "31 * number",
-                        "31 * number + (Files.exists(Path.of(directory, \"slow\")) ? 0 : 4)");
-        JobReport previous = completeRetainedJob(jar);
-        Files.delete(job.directory.resolve("slow"));
+                        "31 * number + System.currentTimeMillis()");
 
-        checkStaleReuse(previous, jar, "hash", "gave other records");
+        String jobId =
+                fixture.submitJob(jar, createResumeOptions(completeRetainedJob(jar)), Map.of());
+
+        assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                .contains("gave other records")
+                .endsWith("--rerun 0");
     }
 
     @Test

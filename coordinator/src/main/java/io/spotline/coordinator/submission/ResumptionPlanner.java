@@ -332,6 +332,7 @@ public final class ResumptionPlanner {
                         stage.getIdentity().toBuilder()
                                 .clearUnknownOperatorName()
                                 .clearDelegatingOperatorNames()
+                                .clearReaderNames()
                                 .clearOpaqueOperatorName())
                 .build();
     }
@@ -393,11 +394,11 @@ public final class ResumptionPlanner {
             doubt =
                     "an argument or a loaded file has changed, and may reach operator '%s' through a library or a value that cannot be compared"
                             .formatted(identity.getOpaqueOperatorName());
-        } else if (identity.getCommandArgumentsCount() > 0
+        } else if (identity.getCommandArgumentsCount() + identity.getReaderNamesCount() > 0
                 && previous.getResult().hasCompletion()
                 && completion.getProgramDigestsCount() != 1) {
             doubt =
-                    "its commands named several versions of a file, or over %d files"
+                    "its functions or commands used something that cannot be compared, such as a directory, a process, the network, several versions of a file or variable, or over %d files"
                             .formatted(ProgramVersions.MAX_FILE_COUNT);
         }
         return Optional.ofNullable(doubt);

@@ -65,6 +65,7 @@ public final class OperatorIdentifier {
             closure.addCode(getPluginCode());
             if (definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
                 // The definition can have left any state in a library's static fields.
+                closure.addReaders(exposedDefinition);
                 jarDigest =
                         exposedDefinition.digest()
                                 + classes.getJarContent().digestEntries(exposedDefinition.reach());
@@ -82,7 +83,8 @@ public final class OperatorIdentifier {
                 closure.valueDigest,
                 jarDigest,
                 closure.isUnknown,
-                usesLibrary || closure.types.contains(Pipeline.class));
+                usesLibrary || closure.types.contains(Pipeline.class),
+                closure.readerNames);
     }
 
     /**
@@ -132,6 +134,7 @@ public final class OperatorIdentifier {
         final Set<Class<?>> types = new HashSet<>();
         final Set<Field> fields = new HashSet<>();
         final Set<String> usedClassNames = new HashSet<>();
+        final Set<String> readerNames = new HashSet<>();
         final Scope scope;
         final Predicate<Field> isUsed;
         Reach reach = Reach.OWN_CODE;
@@ -160,8 +163,19 @@ public final class OperatorIdentifier {
             }
         }
 
+        void addReaders(Code code) {
+            Readers.findReaders(classes, code.methods()).forEach(readerNames::add);
+            if (code.reach().compareTo(Reach.LIBRARIES) >= 0) {
+                readerNames.add(Readers.LIBRARY_METHODS);
+            }
+            if (code.reach() == Reach.WHOLE_JAR) {
+                readerNames.add(Readers.OWN_METHODS);
+            }
+        }
+
         void addCode(Code code) {
             codeDigest += code.digest();
+            addReaders(code);
             reach = reach.includeReach(code.reach());
             usedClassNames.addAll(code.usedClassNames());
             for (MemberName name : code.staticFields()) {

@@ -4,17 +4,8 @@ import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.MethodBuilder;
-import java.lang.classfile.MethodElement;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -48,43 +39,14 @@ public final class ReflectionGuard {
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-    // The inserted code has no branch, so the frames stay valid. Computing them would load classes.
-    private static final ClassFile CLASS_FILES =
-            ClassFile.of(
-                    ClassFile.StackMapsOption.DROP_STACK_MAPS,
-                    ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
-
     private ReflectionGuard() {}
 
     /** Returns {@code classFile} with the checks; empty if it is malformed or has no room. */
     public static Optional<byte[]> insertChecks(byte[] classFile) {
-        try {
-            ClassModel model = CLASS_FILES.parse(classFile);
-            for (PoolEntry entry : model.constantPool()) {
-                if (entry instanceof MemberRefEntry member && JvmWideCalls.isReflection(member)) {
-                    return Optional.of(
-                            CLASS_FILES.transformClass(
-                                    model,
-                                    ClassTransform.transformingMethods(
-                                            ReflectionGuard::copyMethodElement)));
-                }
-            }
-            return Optional.of(classFile);
-        } catch (IllegalArgumentException _) {
-            return Optional.empty();
-        }
-    }
-
-    private static void copyMethodElement(MethodBuilder method, MethodElement element) {
-        if (element instanceof CodeModel code) {
-            method.withCode(
-                    builder -> {
-                        code.forEach(instruction -> copyInstruction(builder, instruction));
-                        code.findAttribute(Attributes.stackMapTable()).ifPresent(builder::with);
-                    });
-        } else {
-            method.with(element);
-        }
+        return CodeRewriter.rewriteClass(
+                classFile,
+                JvmWideCalls::isReflection,
+                (_, code, element) -> copyInstruction(code, element));
     }
 
     private static void copyInstruction(CodeBuilder code, CodeElement element) {

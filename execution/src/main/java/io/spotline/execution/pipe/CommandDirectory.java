@@ -4,6 +4,8 @@ import io.spotline.api.Command;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.external.ExternalValues;
+import io.spotline.execution.external.ProgramDigester;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.ChecksummedFile;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles.@Nullable Links sideFiles;
+    private Map<String, Long> programDigests = Map.of();
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
@@ -64,10 +68,8 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        SideOutputCollector sideOutput = context.task().getSideOutput();
-        if (sideOutput != null) {
-            sideOutput.addFileDigests(ProgramDigester.digestPrograms(arguments));
-        }
+        programDigests = ProgramDigester.digestPrograms(arguments);
+        recordDigests(programDigests);
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         context.task().startSignalSentinel();
         process =
@@ -91,6 +93,15 @@ final class CommandDirectory implements Closeable {
         Objects.requireNonNull(process).finishProcess();
         close();
         verifySideFiles();
+        // A file that changes meanwhile, such as the command's own output, has no single version.
+        recordDigests(ExternalValues.confirmDigests(programDigests));
+    }
+
+    private void recordDigests(Map<String, Long> digests) {
+        SideOutputCollector sideOutput = context.task().getSideOutput();
+        if (sideOutput != null) {
+            sideOutput.addFileDigests(digests);
+        }
     }
 
     /** The command reads the files itself, so only a check after its exit covers what it read. */

@@ -6,7 +6,9 @@ import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.capture.CapturedValues;
+import io.spotline.execution.capture.Readers;
 import io.spotline.execution.division.InputExtractor;
+import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +36,7 @@ import java.util.function.UnaryOperator;
 public final class PlannedJob implements LoadedJob {
     private final List<PlannedStage> stages;
     private final StageGraph stageGraph;
+    private final Class<?> jobClass;
     private final ClassLoader classLoader;
     private final Runnable releaseClasses;
     private final BroadcastCache broadcastCache = new BroadcastCache();
@@ -42,13 +46,14 @@ public final class PlannedJob implements LoadedJob {
     private PlannedJob(
             List<PlannedStage> stages,
             StageGraph stageGraph,
-            ClassLoader classLoader,
+            Class<?> jobClass,
             Runnable releaseClasses,
             boolean digestsOperators,
             Set<String> unverifiedOperatorNames) {
         this.stages = stages;
         this.stageGraph = stageGraph;
-        this.classLoader = classLoader;
+        this.jobClass = jobClass;
+        classLoader = jobClass.getClassLoader();
         this.releaseClasses = releaseClasses;
         this.digestsOperators = digestsOperators;
         this.unverifiedOperatorNames = unverifiedOperatorNames;
@@ -116,13 +121,17 @@ public final class PlannedJob implements LoadedJob {
                         throw new DefinitionMismatchException(difference);
                     }
 
+                    stageGraph.addAllStageIdentities(start.getGraph().getStageIdentitiesList());
+                    if (start.getGraph().getHasCommands()) {
+                        stageGraph.setHasCommands(true);
+                    }
                     digestsOperators = start.getDefinition().getVerifyDeterminism();
                 }
             }
             return new PlannedJob(
                     stages,
                     stageGraph.build(),
-                    classLoader,
+                    job.getClass(),
                     releaseClasses,
                     digestsOperators,
                     unverifiedOperatorNames);
@@ -255,11 +264,25 @@ public final class PlannedJob implements LoadedJob {
                         broadcastCache);
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            context.runWithSideOutput(stageGraph, () -> action.accept(context));
+            context.runWithSideOutput(
+                    stageGraph,
+                    () -> digestFunctionReads(task.getKey().getStageIndex()),
+                    () -> action.accept(context));
         } finally {
             replaceContextClassLoader(previousLoader);
         }
         return context;
+    }
+
+    private Map<String, Long> digestFunctionReads(int stageIndex) {
+        List<String> readerNames =
+                stageGraph.getStageIdentitiesCount() == 0
+                        ? List.of()
+                        : stageGraph.getStageIdentities(stageIndex).getReaderNamesList();
+        return !readerNames.isEmpty() && classLoader instanceof ReadProbes.Loader loader
+                ? loader.getExternalReads()
+                        .digestReads(Readers.selectReaders(jobClass, readerNames))
+                : Map.of();
     }
 
     @Override

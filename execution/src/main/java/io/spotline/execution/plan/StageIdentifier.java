@@ -10,8 +10,10 @@ import io.spotline.protocol.message.StageIdentity;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Computes the identities by which a resumed job finds its unchanged stages. */
 final class StageIdentifier {
@@ -43,12 +45,14 @@ final class StageIdentifier {
                     .distinct()
                     .forEach(identity::addDelegatingOperatorNames);
             content.signatures.forEach(planHash::putString);
+            Set<String> readerNames = new TreeSet<>();
             for (OperatorFunctions operator : content.operators) {
                 OperatorIdentity operatorIdentity = identifier.identifyOperator(operator);
                 jarHash.putLong(operatorIdentity.jarDigest());
                 codeHash.putLong(operatorIdentity.codeDigest());
                 valueHash.putLong(operatorIdentity.valueDigest());
 
+                readerNames.addAll(operatorIdentity.readerNames());
                 if (operatorIdentity.isUnknown()) {
                     identity.setUnknownOperatorName(operator.operatorName());
                 }
@@ -56,8 +60,12 @@ final class StageIdentifier {
                     identity.setOpaqueOperatorName(operator.operatorName());
                 }
             }
+            if (!readerNames.isEmpty()) {
+                graph.setHasCommands(true);
+            }
             graph.addStageIdentities(
-                    identity.setPlanDigest(planHash.getAsLong())
+                    identity.addAllReaderNames(readerNames)
+                            .setPlanDigest(planHash.getAsLong())
                             .setJarDigest(jarHash.getAsLong())
                             .setCodeDigest(codeHash.getAsLong())
                             .setValueDigest(valueHash.getAsLong())

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RejectedRecord;
+import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
@@ -29,7 +30,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the operators of one task attempt share. */
@@ -49,6 +52,7 @@ public final class TaskContext {
     private long positionCount;
     private @Nullable SignalSentinel signalSentinel;
     private @Nullable SideOutputCollector sideOutput;
+    private Supplier<Map<String, Long>> digestFunctionReads = Map::of;
     // Threads that a function starts can record a failure too.
     private volatile @Nullable TaskAbortException firstFailure;
 
@@ -117,12 +121,19 @@ public final class TaskContext {
         result.mergeFrom(file);
     }
 
-    /** Runs {@code steps}, with the counters and the rejects output that {@code graph} declares. */
-    public void runWithSideOutput(StageGraph graph, Runnable steps) {
+    /**
+     * Runs {@code steps}, with the counters and the rejects output that {@code graph} declares.
+     *
+     * @param digestFunctionReads returns what the stage's functions have read so far, for each
+     *     result
+     */
+    public void runWithSideOutput(
+            StageGraph graph, Supplier<Map<String, Long>> digestFunctionReads, Runnable steps) {
+        this.digestFunctionReads = digestFunctionReads;
         if (SideOutputs.isUsedBy(graph)) {
             sideOutput = new SideOutputCollector(this, graph);
             SideOutputCollector.runWithCollector(sideOutput, steps);
-            result.setSideOutput(sideOutput.takeSideOutput());
+            result.setSideOutput(takeSideOutput(sideOutput));
         } else {
             steps.run();
         }
@@ -139,7 +150,12 @@ public final class TaskContext {
         range.storePiece(
                 sideOutput == null
                         ? piece
-                        : piece.toBuilder().setSideOutput(sideOutput.takeSideOutput()).build());
+                        : piece.toBuilder().setSideOutput(takeSideOutput(sideOutput)).build());
+    }
+
+    private SideOutput takeSideOutput(SideOutputCollector collector) {
+        collector.addFileDigests(digestFunctionReads.get());
+        return collector.takeSideOutput();
     }
 
     public boolean allowsBadRecords() {

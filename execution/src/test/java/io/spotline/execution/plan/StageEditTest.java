@@ -2,17 +2,13 @@ package io.spotline.execution.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.api.Job;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
 import io.spotline.protocol.message.StageIdentity;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,69 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the stage identities of two jars that differ in the text that replaces EDIT. */
 class StageEditTest {
-    private static final String SOURCE =
-            """
-            package org.example;
-
-            import io.spotline.api.*;
-            import java.nio.ByteBuffer;
-            import java.text.*;
-            import java.time.*;
-            import java.time.format.*;
-            import java.util.*;
-            import java.util.concurrent.*;
-            import java.util.function.*;
-
-            public class Edited implements Job {
-                MEMBERS
-                public void define(Pipeline pipeline) {
-                    DEFINITION
-                }
-                static <T> T callUnchecked(Callable<T> action) {
-                    try { return action.call(); } catch (Exception e) { throw new RuntimeException(e); }
-                }
-            }
-            """;
-    private static final String LIBRARY_SOURCE =
-            """
-            package com.vendor.library;
-
-            public class Library {
-                public static long setting;
-                public static long getValue() { return setting + EDIT; }
-                public static Object callback;
-                public static String describeObject(Object value) { return "" + value; }
-                public static long getLinkedValue() { return Jama.Maths.getValue(); }
-            }
-            """;
-
-    /** A dependency of the library, whose package counts as the job's own. */
-    private static final String DEPENDENCY_SOURCE =
-            """
-            package Jama;
-
-            public class Maths { public static long getValue() { return Constants.getValue(); } }
-            class Constants { static long getValue() { return EDIT; } }
-            """;
-
-    private static final String LOGGER_SOURCE =
-            """
-            package org.slf4j;
-
-            class NamedLogger { String name; }
-            public class Logger extends NamedLogger {
-                Logger(Class<?> type) { name = type.getName(); }
-                public String getName() { return name; }
-                public void info(String message) {}
-            }
-            """;
-    private static final String LOGGER_FACTORY_SOURCE =
-            """
-            package org.slf4j;
-
-            public class LoggerFactory { public static Logger getLogger(Class<?> type) { return new Logger(type); } }
-            """;
-
     private final TimeZone defaultZone = TimeZone.getDefault();
 
     @TempDir Path directory;
@@ -97,60 +30,15 @@ class StageEditTest {
         System.clearProperty("edited.value");
     }
 
-    /** Returns the directory of the class files. */
-    private Path compileClasses(String members, String definition, String edit) throws Exception {
-        Path root = Files.createTempDirectory(directory, "build");
-        Path classes = Files.createDirectory(root.resolve("classes"));
-        String source = SOURCE.replace("MEMBERS", members).replace("DEFINITION", definition);
-        boolean editsDependency = source.contains("getLinkedValue");
-        String entryValue = source.contains("EDIT") || editsDependency ? "0" : edit;
-        Files.writeString(classes.resolve("value.txt"), entryValue);
-        runTool(
-                "javac",
-                "-proc:none",
-                "-cp",
-                Path.of(Job.class.getProtectionDomain().getCodeSource().getLocation().toURI()),
-                "-d",
-                classes,
-                Files.writeString(root.resolve("Edited.java"), source.replace("EDIT", edit)),
-                Files.writeString(
-                        root.resolve("Maths.java"),
-                        DEPENDENCY_SOURCE.replace("EDIT", editsDependency ? edit : "0")),
-                Files.writeString(root.resolve("Logger.java"), LOGGER_SOURCE),
-                Files.writeString(root.resolve("LoggerFactory.java"), LOGGER_FACTORY_SOURCE),
-                Files.writeString(
-                        Files.createDirectory(root.resolve("log4j")).resolve("Logger.java"),
-                        convertToLog4j(LOGGER_SOURCE)),
-                Files.writeString(
-                        root.resolve("LogManager.java"), convertToLog4j(LOGGER_FACTORY_SOURCE)),
-                Files.writeString(
-                        root.resolve("Library.java"), LIBRARY_SOURCE.replace("EDIT", entryValue)));
-        return classes;
-    }
-
-    private static String convertToLog4j(String source) {
-        return source.replace("org.slf4j", "org.apache.logging.log4j")
-                .replace("LoggerFactory", "LogManager");
-    }
-
     private List<StageIdentity> identifyStages(String members, String definition, String edit)
             throws Exception {
-        Path classes = compileClasses(members, definition, edit);
-        Path jar = classes.resolveSibling("job.jar");
-        runTool("jar", "-cf", jar, "-C", classes, ".");
-        return identifyStages(jar);
+        return identifyStages(EditedJobs.buildJar(directory, members, definition, edit));
     }
 
     private static List<StageIdentity> identifyStages(Path jar) throws Exception {
         try (LoadedJob job = JobLoader.loadJob(jar, "org.example.Edited", Map.of())) {
             return job.getStageGraph().getStageIdentitiesList();
         }
-    }
-
-    private static void runTool(String name, Object... arguments) {
-        String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
-        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
-                .isZero();
     }
 
     private void checkEditPreventsReuse(String members, String definition) throws Exception {
@@ -362,27 +250,10 @@ class StageEditTest {
         editChangesTheIdentityOfAComparableStage(members, setup, expression);
     }
 
-    @Test
-    @ExpectedToFail("The engine does not observe the files that a function opens")
-    void editOfAFileThatAFunctionReadsPreventsReuse() throws Exception {
-        Path file = Files.writeString(directory.resolve("threshold.txt"), "1");
-        String definition =
-                """
-                pipeline.range(1).writeText("out", _ -> callUnchecked(
-                        () -> java.nio.file.Files.readString(java.nio.file.Path.of("EDIT"))));
-                """;
-        StageIdentity original = identifyStages("", definition, file.toString()).getFirst();
-        Files.writeString(file, "20");
-
-        assertThat(identifyStages("", definition, file.toString()))
-                .filteredOn(stage -> stage.getUnknownOperatorName().isEmpty())
-                .doesNotContain(original);
-    }
-
     static List<String> listLoggerDeclarations() {
         String declaration =
                 "static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Edited.class);";
-        return List.of(declaration, convertToLog4j(declaration));
+        return List.of(declaration, EditedJobs.convertToLog4j(declaration));
     }
 
     @ParameterizedTest
@@ -602,9 +473,9 @@ class StageEditTest {
     private StageIdentity identifyMultiReleaseStage(String baseEdit, String versionedEdit)
             throws Exception {
         String definition = "pipeline.range(EDIT).writeText(\"out\", _ -> \"EDIT\");";
-        Path classes = compileClasses("", definition, baseEdit);
+        Path classes = EditedJobs.compileClasses(directory, "", definition, baseEdit);
         Path jar = classes.resolveSibling("job.jar");
-        runTool(
+        EditedJobs.runTool(
                 "jar",
                 "-cf",
                 jar,
@@ -614,7 +485,7 @@ class StageEditTest {
                 "--release",
                 25,
                 "-C",
-                compileClasses("", definition, versionedEdit),
+                EditedJobs.compileClasses(directory, "", definition, versionedEdit),
                 "org/example/Edited.class");
         return identifyStages(jar).getFirst();
     }

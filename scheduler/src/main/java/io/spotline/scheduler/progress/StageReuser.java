@@ -238,7 +238,7 @@ public final class StageReuser {
             if (job.reuse.isUnchecked && !check.confirmedStageIndexes.get(stageIndex)) {
                 progress.failStaleReuse(
                         stage,
-                        "a program or file that its command names has changed on the workers");
+                        "a program, file or variable that it uses has changed on the workers");
             }
         }
         if (job.reuse.isUnchecked) {

@@ -164,7 +164,9 @@ public final class JobRun {
         this.submittedMicros = submittedMicros;
         this.inheritedBillingMicros = submittedMicros;
         StageGraph.Builder graph = submission.getGraph().toBuilder();
-        if (!submission.hasResumption()) {
+        // Workers need only the reader names.
+        if (graph.getStageIdentitiesList().stream()
+                .allMatch(identity -> identity.getReaderNamesCount() == 0)) {
             graph.clearStageIdentities();
         }
         graph.getStagesBuilderList().stream()

@@ -1,6 +1,6 @@
 package io.spotline.worker.task;
 
-import io.spotline.execution.pipe.ProgramDigester;
+import io.spotline.execution.external.ExternalValues;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobStart;
@@ -10,7 +10,6 @@ import io.spotline.protocol.message.RetainedUpload;
 import io.spotline.protocol.message.RetainedUploadFinished;
 import io.spotline.protocol.message.RetentionOrder;
 import io.spotline.protocol.message.ReuseOrder;
-import io.spotline.protocol.message.StageIdentity;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.disk.PartitionId;
@@ -34,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * running jobs, because they are evicted as those grow. Confined to the worker loop.
  */
 final class RetainedFiles {
+    /** Differs from every recorded digest, and from 0, which confirms a stage. */
+    private static final long UNPROVEN_DIGEST = 1;
+
     private static final Logger LOG = LoggerFactory.getLogger(RetainedFiles.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -149,15 +151,14 @@ final class RetainedFiles {
         ReuseOrder order = start.getReuseOrder();
         List<Long> digests = new ArrayList<>();
         for (int row = 0; row < order.getStageIndexesCount(); row++) {
-            StageIdentity identity =
-                    start.getGraph().getStageIdentities(order.getStageIndexes(row));
+            List<String> names = order.getCommandFiles(row).getFileNamesList();
             digests.add(
-                    identity.getCommandArgumentsCount() == 0
+                    names.isEmpty()
                             ? 0
-                            : ProgramVersions.combineDigests(
-                                            ProgramDigester.digestFiles(
-                                                    order.getCommandFiles(row).getFileNamesList()))
-                                    .getFirst());
+                            : ProgramVersions.combineDigests(ExternalValues.digestValues(names))
+                                    .stream()
+                                    .findFirst()
+                                    .orElse(UNPROVEN_DIGEST));
         }
         return digests;
     }

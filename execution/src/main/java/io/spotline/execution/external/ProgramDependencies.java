@@ -1,0 +1,219 @@
+package io.spotline.execution.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Digests what one word of a command denotes, with the words that this leads to: a variable's
+ * value, a program's shared libraries, a script's text and modules, and a data file's indexes.
+ */
+final class ProgramDependencies {
+    private static final int MAX_SCRIPT_BYTES = 1 << 20;
+    private static final Pattern SCRIPT_NAME =
+            Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|js|awk)");
+    private static final Pattern OWN_LOCATION =
+            Pattern.compile("dirname|BASH_SOURCE|\\$\\{0%|__file__|__dir|FindBin");
+    private static final Pattern IMPORT_STATEMENT =
+            Pattern.compile("\\b(import|use|require\\w*)\\b");
+    private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
+    private static final Pattern LIBRARY_PATH = Pattern.compile("(/.*) \\(0x");
+    private static final List<Path> PATH_DIRECTORIES =
+            Arrays.stream(System.getenv().getOrDefault("PATH", "").split(":", -1))
+                    .map(Path::of)
+                    .filter(Path::isAbsolute)
+                    .toList();
+
+    /** Commands name these for temporary files. A slash alone is usually an operator. */
+    private static final List<Path> IGNORED_DIRECTORIES =
+            Stream.of("/", "/tmp", "/var/tmp", "/dev/shm", System.getProperty("java.io.tmpdir"))
+                    .map(Path::of)
+                    .toList();
+
+    private static final FileCache<List<String>> WORDS = new FileCache<>();
+
+    private final HashStream64 hash = Hashing.xxh3_64().hashStream();
+    private final Set<String> visitedWords = new HashSet<>();
+    private boolean isProven = true;
+
+    private ProgramDependencies() {}
+
+    /** Returns 0 if {@code word} denotes nothing, and no digest if it leads to a directory. */
+    static OptionalLong digestWord(String word) {
+        if (!ProgramDigester.isVariable(word) && findPath(word).isEmpty()) {
+            return OptionalLong.of(0);
+        }
+        ProgramDependencies dependencies = new ProgramDependencies();
+        dependencies.addWord(word);
+        return dependencies.isProven
+                ? OptionalLong.of(dependencies.hash.getAsLong())
+                : OptionalLong.empty();
+    }
+
+    private void addWord(String word) {
+        if (!isProven || !visitedWords.add(word)) {
+            return;
+        }
+        if (ProgramDigester.isVariable(word)) {
+            String value = System.getenv(word.substring(1));
+            hash.putLong(ExternalValues.digestText(value));
+            Stream.ofNullable(value).flatMap(ProgramDigester::splitWords).forEach(this::addWord);
+        } else {
+            findPath(word).ifPresentOrElse(this::addPath, () -> hash.putLong(0));
+        }
+    }
+
+    private void addPath(Path path) {
+        if (Files.isDirectory(path)) {
+            isProven = false;
+            return;
+        }
+        hash.putLong(FileDigests.digestFile(path));
+        try {
+            if (Files.isReadable(path)) {
+                listWords(path).forEach(this::addWord);
+            }
+        } catch (IOException _) {
+            isProven = false;
+        }
+    }
+
+    private static Optional<Path> findPath(String word) {
+        try {
+            if (word.contains("/")) {
+                return Optional.of(Path.of(word))
+                        .filter(
+                                path ->
+                                        path.isAbsolute()
+                                                && !FileDigests.isVirtual(path)
+                                                && !IGNORED_DIRECTORIES.contains(path.normalize()))
+                        .filter(path -> Files.isRegularFile(path) || Files.isDirectory(path));
+            }
+            return PATH_DIRECTORIES.stream()
+                    .map(directory -> directory.resolve(word))
+                    .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+                    .findFirst();
+        } catch (InvalidPathException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static List<String> listWords(Path file) throws IOException {
+        // The list of a program's libraries already includes their own.
+        if (getFileName(file).matches(".*\\.so(\\.\\d+)*")) {
+            return List.of();
+        }
+        List<Path> sources =
+                Stream.concat(
+                                Stream.of(
+                                        file,
+                                        file.resolveSibling("."),
+                                        file.toRealPath().resolveSibling(".")),
+                                PATH_DIRECTORIES.stream().filter(Files::isDirectory))
+                        .toList();
+        return WORDS.getValue(sources, () -> readWords(file));
+    }
+
+    private static List<String> readWords(Path file) throws IOException {
+        String text;
+        try (InputStream input = FileDigests.openFile(file)) {
+            text = new String(input.readNBytes(MAX_SCRIPT_BYTES), UTF_8);
+        }
+        if (text.startsWith("\177ELF")) {
+            return listLibraries(file);
+        }
+        if (text.startsWith("#!") || SCRIPT_NAME.matcher(getFileName(file)).matches()) {
+            // The system's scripts, such as zcat, name directories in their messages and fallbacks.
+            Path script = file.toRealPath();
+            return script.startsWith("/usr/bin") || script.startsWith("/bin")
+                    ? List.of()
+                    : listScriptWords(script, text);
+        }
+        // A tool finds an index, such as genome.fa.bwt, by appending to the name.
+        return listSiblings(file)
+                .filter(sibling -> getFileName(sibling).startsWith(getFileName(file) + "."))
+                .map(Path::toString)
+                .toList();
+    }
+
+    private static List<String> listScriptWords(Path script, String text) {
+        List<String> lines =
+                text.lines()
+                        .filter(line -> !line.matches("\\s*#(?!!).*"))
+                        .map(line -> line.replaceFirst("^#!", ""))
+                        .toList();
+        boolean usesOwnLocation = OWN_LOCATION.matcher(text).find();
+        String extension = getFileName(script).replaceFirst("^[^.]*", "");
+        Set<String> siblingNames = new HashSet<>();
+        lines.stream()
+                .filter(line -> usesOwnLocation || IMPORT_STATEMENT.matcher(line).find())
+                .flatMap(line -> FILE_NAME.matcher(line).results())
+                .map(MatchResult::group)
+                .forEach(
+                        name ->
+                                siblingNames.addAll(
+                                        List.of(
+                                                name,
+                                                name + extension,
+                                                name + ".py",
+                                                name + ".pm",
+                                                name.replaceFirst("\\..*", ""))));
+        return Stream.concat(
+                        lines.stream()
+                                .flatMap(ProgramDigester::splitWords)
+                                .distinct()
+                                .filter(
+                                        word ->
+                                                ProgramDigester.isVariable(word)
+                                                        || word.startsWith("/")
+                                                        || findPath(word).isPresent()),
+                        listSiblings(script)
+                                .filter(sibling -> siblingNames.contains(getFileName(sibling)))
+                                .map(Path::toString))
+                .toList();
+    }
+
+    private static List<String> listLibraries(Path program) throws IOException {
+        Process process =
+                new ProcessBuilder("ldd", program.toRealPath().toString())
+                        .redirectError(ProcessBuilder.Redirect.DISCARD)
+                        .start();
+        try (InputStream output = process.getInputStream()) {
+            String listing = new String(output.readAllBytes(), UTF_8);
+            // Status 1 reports a statically linked program.
+            int exitStatus = process.onExit().join().exitValue();
+            if (exitStatus > 1) {
+                throw new IOException(
+                        "ldd %s ended with exitStatus=%d".formatted(program, exitStatus));
+            }
+            return LIBRARY_PATH.matcher(listing).results().map(match -> match.group(1)).toList();
+        }
+    }
+
+    private static Stream<Path> listSiblings(Path file) {
+        return Stream.ofNullable(file.resolveSibling(".").toFile().list())
+                .flatMap(Arrays::stream)
+                .sorted()
+                .map(file::resolveSibling);
+    }
+
+    private static String getFileName(Path file) {
+        return Objects.toString(file.getFileName());
+    }
+}

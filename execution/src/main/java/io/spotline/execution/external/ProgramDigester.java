@@ -1,0 +1,93 @@
+package io.spotline.execution.external;
+
+import io.spotline.protocol.ProgramVersions;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Digests what a command names on this machine: each word of its arguments that is a program on the
+ * {@code PATH}, an absolute path or an environment variable, with its {@link ProgramDependencies}.
+ */
+public final class ProgramDigester {
+    private static final Pattern OUTPUT_REDIRECTION =
+            Pattern.compile(">\\s*('/[^']*'|\"/[^\"]*\"|/[^\\s|&;()<>`]*)");
+
+    /**
+     * An argument's syntax is unknown, so each of these readings counts: quoted, escaped, and as a
+     * list.
+     */
+    private static final List<Pattern> WORD_PATTERNS =
+            Stream.of(
+                            "[^']+",
+                            "[^\"]+",
+                            "(?:\\\\.|[^\\s|&;()<>'\"`])++",
+                            "[^\\s|&;()<>'\"`=,:]+",
+                            "[^'\"=,:]+")
+                    .map(Pattern::compile)
+                    .toList();
+
+    private static final Pattern ABSOLUTE_PATH = Pattern.compile("/[^\\s|&;'\"]{1,1000}");
+
+    /**
+     * Matches the syntax of shells, and that of os.environ["NAME"], getenv("NAME") and the like.
+     */
+    private static final Pattern VARIABLE_USE =
+            Pattern.compile(
+                    "(?:(?i:\\$?\\b(?:get|print)?env(?:iron)?(?:\\.get)?)[\\s(\\[{.'\"]{1,3}|\\$\\{?)([A-Za-z_]\\w*)");
+
+    /** Excludes what a shell sets itself, and the locations of programs and temporary files. */
+    private static final Pattern VARIABLE_WORD =
+            Pattern.compile("\\$(?!(_|PWD|OLDPWD|SHLVL|PATH|TMPDIR)$)[A-Za-z_]\\w*");
+
+    private ProgramDigester() {}
+
+    /**
+     * Returns the digest of each variable, absolute path and program among {@code arguments}'
+     * words.
+     */
+    public static Map<String, Long> digestPrograms(List<String> arguments) {
+        Map<String, Long> digests =
+                ExternalValues.digestValues(
+                        arguments.stream()
+                                .flatMap(ProgramDigester::splitWords)
+                                .filter(word -> !word.isEmpty())
+                                .distinct()
+                                .toList());
+        // An absolute path without a file counts, because the file can appear later.
+        digests.entrySet()
+                .removeIf(
+                        entry ->
+                                entry.getValue() == 0
+                                        && !entry.getKey().equals(ProgramVersions.UNPROVEN_NAME)
+                                        && !ABSOLUTE_PATH.matcher(entry.getKey()).matches());
+        return digests;
+    }
+
+    static boolean isVariable(String word) {
+        return VARIABLE_WORD.matcher(word).matches();
+    }
+
+    /** Returns each variable as {@code $NAME}. */
+    static Stream<String> splitWords(String argument) {
+        String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
+        return Stream.concat(
+                        Stream.concat(
+                                Stream.of(argument),
+                                VARIABLE_USE
+                                        .matcher(argument)
+                                        .results()
+                                        .map(match -> "$" + match.group(1))),
+                        WORD_PATTERNS.stream()
+                                .flatMap(pattern -> pattern.matcher(text).results())
+                                .map(MatchResult::group))
+                // An option can precede a path without a separator, as in -f/path.
+                .flatMap(
+                        word ->
+                                Stream.of(
+                                        word,
+                                        word.replace("\\", "").replaceFirst("^[-@][^/]*/", "/")));
+    }
+}

@@ -1,0 +1,137 @@
+package io.spotline.execution.external;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.ProgramVersions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ProgramDigesterTest {
+    @TempDir Path directory;
+
+    @Test
+    void coversTheScriptsOfAShellPipelineButNotItsLog() throws IOException {
+        Path script = Files.writeString(directory.resolve("score.py"), "print(1)");
+        Path log = Files.writeString(directory.resolve("score.log"), "first");
+        List<String> arguments =
+                List.of("bash", "-c", "sort|python3 '%s' 2>> %s".formatted(script, log));
+        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
+
+        Files.writeString(log, "second");
+        assertThat(ProgramDigester.digestPrograms(arguments)).isEqualTo(digest);
+        Files.writeString(script, "print(20)");
+        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '"',
+            value = {
+                "sort 2>/dev/null|%s # tool",
+                "sort | '%s' # lab tool",
+                "java -cp %s:/other.jar Tool # tool.jar",
+                "awk -f%s # script"
+            })
+    void coversPathInAnySyntax(String command, String fileName) throws IOException {
+        Path file = Files.writeString(directory.resolve(fileName), "1");
+        List<String> arguments = List.of("bash", "-c", command.formatted(file));
+        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
+
+        Files.writeString(file, "20");
+        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "run.sh | grep -f %s | patterns.txt",
+                "run.sh | . $(dirname $0)/settings.sh | settings.sh",
+                "score.py | from model import score | model.py",
+                "genome.fa | >chr1 | genome.fa.bwt"
+            })
+    void coversWhatANamedFileLeadsTo(String fileName, String content, String dependencyName)
+            throws IOException {
+        Path dependency = Files.writeString(directory.resolve(dependencyName), "1");
+        checkEditIsCovered(
+                Files.writeString(directory.resolve(fileName), content.formatted(dependency)),
+                dependency);
+    }
+
+    @Test
+    @ExpectedToFail("The system calls of a command are not traced")
+    void coversAPathThatAProgramComputes() throws IOException {
+        checkEditIsCovered(
+                Files.writeString(
+                        directory.resolve("run.sh"), "cat %s/chr$((1 + 1))".formatted(directory)),
+                Files.writeString(directory.resolve("chr2"), "1"));
+    }
+
+    private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {
+        Map<String, Long> digests = ProgramDigester.digestPrograms(List.of(namedFile.toString()));
+        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+
+        Files.writeString(editedFile, "20");
+        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+    }
+
+    /** The launcher finds libjli.so by a path relative to itself. */
+    @Test
+    void coversSharedLibraries() throws IOException {
+        for (String name : List.of("bin/java", "lib/libjli.so")) {
+            Files.createDirectory(directory.resolve(name).getParent());
+            Files.copy(Path.of(System.getProperty("java.home"), name), directory.resolve(name));
+        }
+        List<String> arguments = List.of(directory + "/bin/java");
+        Map<String, Long> digests = ProgramDigester.digestPrograms(arguments);
+
+        Files.write(directory.resolve("lib/libjli.so"), new byte[1], StandardOpenOption.APPEND);
+        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digests);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo $DEPTH",
+                "echo ${DEPTH:-1}",
+                "os.environ['DEPTH']",
+                "os.environ.get('DEPTH')",
+                "Sys.getenv('DEPTH')",
+                "$ENV{DEPTH}",
+                "printenv DEPTH"
+            })
+    void coversVariableInAnySyntax(String argument) {
+        assertThat(ProgramDigester.digestPrograms(List.of(argument))).containsKey("$DEPTH");
+    }
+
+    @Test
+    void directoryProvesNothingUnlessItIsForTemporaryFiles() {
+        assertThat(
+                        ProgramVersions.combineDigests(
+                                ProgramDigester.digestPrograms(List.of("--db=" + directory))))
+                .isEmpty();
+        assertThat(
+                        ProgramVersions.combineDigests(
+                                ProgramDigester.digestPrograms(
+                                        List.of(
+                                                "sort -T /tmp /dev/stdin | awk '{print $NF / 2}'"))))
+                .hasSize(1);
+    }
+
+    @Test
+    void findsProgramsOnThePath() {
+        assertThat(ProgramDigester.digestPrograms(List.of("cat")))
+                .isNotEqualTo(ProgramDigester.digestPrograms(List.of("spotline-absent-program")));
+    }
+}

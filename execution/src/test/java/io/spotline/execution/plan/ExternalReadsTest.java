@@ -1,0 +1,137 @@
+package io.spotline.execution.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.execution.JobJars;
+import io.spotline.execution.JobLoader;
+import io.spotline.execution.LoadedJob;
+import io.spotline.execution.TestJobs;
+import io.spotline.execution.external.ExternalValues;
+import io.spotline.protocol.ProgramVersions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a task reports about the files and variables that its functions read by themselves. */
+class ExternalReadsTest {
+    private static final String MEMBERS =
+            """
+            static class Base { static String readText() throws Exception { return Files.readString(Path.of(FILE)); } }
+            static class Cache extends Base {
+                static String text;
+                static synchronized String getText() { return text == null ? text = callUnchecked(() -> Cache.readText()) : text; }
+            }
+            """;
+
+    @TempDir Path directory;
+    private Path file;
+
+    @BeforeEach
+    void createFile() throws IOException {
+        file = Files.writeString(directory.resolve("threshold.txt"), "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Files.readString(Path.of(FILE))",
+                "{ try (var input = new FileInputStream(row > 0 ? null : FILE)) { return input.read(); } }",
+                "{ try (var input = new RandomAccessFile(new File(FILE), \"r\")) { return input.read(); } }",
+                "{ try (var input = new Scanner(Path.of(FILE))) { return input.next(); } }",
+                "new File(FILE + \".new\").exists()",
+                "com.vendor.library.Library.readFile(FILE)"
+            })
+    void editOfAFileChangesItsRecordedDigest(String body) throws Exception {
+        Map<String, Long> digests = recordReads(body);
+        assertThat(ProgramVersions.combineDigests(digests)).hasSize(1);
+        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+
+        Files.writeString(file, "20");
+        Files.writeString(Path.of(file + ".new"), "");
+
+        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+    }
+
+    @Test
+    void recordsVariablesAndPropertiesByName() throws Exception {
+        Map<String, Long> digests =
+                recordReads(
+                        "System.getenv(\"PATH\") + System.getenv(\"ABSENT\") + Long.getLong(\"depth\", 5)");
+
+        assertThat(digests).containsOnlyKeys("variable:PATH", "variable:ABSENT", "property:depth");
+        assertThat(digests.get("variable:PATH")).isNotEqualTo(digests.get("variable:ABSENT"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "new File(FILE).getParentFile().list().length",
+                "Files.getLastModifiedTime(Path.of(FILE))",
+                "Files.readString(Path.of(\"/proc/self/stat\")).length()",
+                "Files.readString(Path.of(FILE)) + Files.writeString(Path.of(FILE), \"20\")",
+                "new ProcessBuilder(\"true\").start().waitFor()",
+                "System.getenv().size()",
+                "Optional.of(\"PATH\").map(System::getenv)",
+                "System.class.getMethod(\"getenv\", String.class).invoke(null, \"PATH\")",
+                "{ try (var input = new File(FILE).toURI().toURL().openStream()) { return input.read(); } }"
+            })
+    void readWithoutADigestProvesNothing(String body) throws Exception {
+        assertThat(ProgramVersions.combineDigests(recordReads(body))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Files.writeString(Path.of(FILE).resolveSibling(\"log\"), \"row\")",
+                "String.class.getMethod(\"length\").invoke(\"text\")",
+                "{ try (var input = Edited.class.getResource(\"/value.txt\").openStream()) { return input.read(); } }",
+                "com.vendor.library.Library.getValue()"
+            })
+    void recordsNothingElse(String body) throws Exception {
+        assertThat(recordReads(body)).isEmpty();
+    }
+
+    @Test
+    void cachedReadCountsForExactlyTheStagesThatCanReachIt() throws Exception {
+        String definition =
+                """
+                pipeline.range(1).map(String.class, _ -> Cache.getText()).repartition()
+                        .map(Long.class, _ -> com.vendor.library.Library.getValue()).repartition()
+                        .writeText("out", _ -> Cache.getText());
+                """;
+
+        assertThat(runJob(definition)).map(Map::size).containsExactly(1, 0, 1);
+    }
+
+    private Map<String, Long> recordReads(String lambdaBody) throws Exception {
+        return runJob(
+                        "pipeline.range(1).writeText(\"out\", row -> \"\" + callUnchecked(() -> %s));"
+                                .formatted(lambdaBody))
+                .getFirst();
+    }
+
+    /** Returns the digests of each partition that has records. */
+    private List<Map<String, Long>> runJob(String definition) throws Exception {
+        Path jar =
+                EditedJobs.buildJar(
+                        directory,
+                        MEMBERS + "static final String FILE = \"EDIT\";",
+                        definition,
+                        file.toString());
+        try (LoadedJob job =
+                JobLoader.loadSubmittedJob(
+                        jar, JobJars.createJobStart(jar, "org.example.Edited", Map.of()))) {
+            return TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions().stream()
+                    .filter(partition -> partition.getRecordCount() > 0)
+                    .map(partition -> partition.getSideOutput().getFileDigestsMap())
+                    .toList();
+        }
+    }
+}
