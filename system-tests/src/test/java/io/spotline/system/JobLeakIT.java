@@ -36,6 +36,28 @@ class JobLeakIT extends WorkerFaultFixture {
     }
 
     @Test
+    void keepsItsJvmAfterABatchOfCancellations() throws Exception {
+        startClusterWithOneWorker();
+        List<String> workerIds = listWorkerIds();
+
+        for (int jobIndex = 0; jobIndex < 8; jobIndex++) {
+            String jobId = submitFault(Fault.INTERRUPTIBLE_TASK);
+            waitUntil("the task runs", () -> Files.deleteIfExists(getControlFile("started")));
+            cluster.client.cancelJob(jobId);
+        }
+        // This job's thread is interrupted by a check for leaks.
+        for (int checkIndex = 0; checkIndex < 2; checkIndex++) {
+            runJob(Fault.NONE);
+            Files.deleteIfExists(getControlFile("interrupted"));
+            runJob(Fault.INTERRUPTIBLE_THREAD);
+            waitUntil(
+                    "the thread is interrupted", () -> Files.exists(getControlFile("interrupted")));
+        }
+
+        assertThat(listWorkerIds()).isEqualTo(workerIds);
+    }
+
+    @Test
     void replacesIdleJvmAfterACancelledEndlessLoop() throws Exception {
         startClusterWithOneWorker();
         List<String> workerIds = listWorkerIds();

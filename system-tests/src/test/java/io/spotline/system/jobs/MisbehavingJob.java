@@ -37,6 +37,7 @@ public final class MisbehavingJob implements Job {
         CHILD_PROCESS,
         SECRET_ON_INHERITED_STDOUT,
         EXCESSIVE_INHERITED_STDOUT,
+        INTERRUPTIBLE_TASK,
         ENDLESS_LOOP
     }
 
@@ -109,6 +110,10 @@ public final class MisbehavingJob implements Job {
                             .inheritIO()
                             .start()
                             .waitFor();
+            case INTERRUPTIBLE_TASK -> {
+                Files.writeString(control.resolve("started"), "");
+                awaitInterrupt(control.resolve("interrupted"));
+            }
             case ENDLESS_LOOP -> {
                 Files.writeString(control.resolve("looping"), "");
                 loopForever();

@@ -30,12 +30,14 @@ import io.spotline.worker.log.StandardStreams;
 import io.spotline.worker.shuffle.InputFetch;
 import io.spotline.worker.shuffle.MemoryPool;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -497,7 +499,13 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
             services.logs().sendTail(log);
             // The engine polls the flag. The later steps are for user code that blocks or loops.
             loop.scheduleAction(INTERRUPT_DELAY, cancellation::interruptThreads);
-            loop.scheduleAction(SLOT_REPLACEMENT_DELAY, this::replaceSlotIfOccupied);
+            // With a strong reference, the timer would make the job's class loader count as leaked.
+            WeakReference<TaskAttempt> attempt = new WeakReference<>(this);
+            loop.scheduleAction(
+                    SLOT_REPLACEMENT_DELAY,
+                    () ->
+                            Optional.ofNullable(attempt.get())
+                                    .ifPresent(TaskAttempt::replaceSlotIfOccupied));
         }
     }
 
