@@ -88,6 +88,25 @@ class BrokenLinkTest extends TestCluster {
     }
 
     @Test
+    void reportsAHolderWhoseOnlyRouteIsVerySlow() throws Exception {
+        reader =
+                startNode(
+                        config ->
+                                config.setLoopbackTlsEnabled(true)
+                                        .setPeerTimeout(Duration.ofSeconds(3)));
+        try (FaultyLinkProxy proxy =
+                new FaultyLinkProxy(holder.getPeer(), Fault.SLOW, Integer.MAX_VALUE)) {
+            startFetch(proxy);
+
+            PeerUnreachable report;
+            do {
+                report = reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable();
+            } while (!report.getIsSlow() || report.getFollowsResponse());
+            assertThat(report.getWorkerId()).isEqualTo(holder.getPeer().getWorkerId());
+        }
+    }
+
+    @Test
     void readsThroughPeerThatTheLeaderNames() throws Exception {
         try (FaultyLinkProxy proxy = new FaultyLinkProxy(holder.getPeer(), Fault.SILENT, 1)) {
             startFetch(proxy);

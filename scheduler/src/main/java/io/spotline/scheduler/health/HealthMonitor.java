@@ -112,6 +112,7 @@ public final class HealthMonitor {
                 && holder != reader
                 && !holder.isUnreachable()
                 && !reader.isUnreachable()
+                && !(report.getIsSlow() && traffic.isServing(holder, outbox.getNowMicros()))
                 && !traffic.isOverloaded(holder, outbox.getNowMicros())
                 && !traffic.isOverloaded(reader, outbox.getNowMicros())) {
             links.addReport(new Link(reader, holder), report, outbox.getNowMicros());

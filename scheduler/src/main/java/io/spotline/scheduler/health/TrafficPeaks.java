@@ -22,8 +22,10 @@ final class TrafficPeaks {
     private record Peak(long startMicros, long reportMicros) {}
 
     private final Map<WorkerState, Peak> peaksByWorker = new HashMap<>();
+    private final Map<WorkerState, Long> reportMicrosByWorker = new HashMap<>();
 
     void addUsage(WorkerState worker, NetworkUsage usage, long nowMicros) {
+        reportMicrosByWorker.put(worker, nowMicros);
         if (usage.getCpuMicros() >= MIN_CPU_MICROS * Math.ceilDiv(worker.slotCount, 4)) {
             Peak peak = findPeak(worker, nowMicros);
             peaksByWorker.put(
@@ -36,6 +38,12 @@ final class TrafficPeaks {
         return peak != null && nowMicros - peak.startMicros() < MAX_PEAK_MICROS;
     }
 
+    /** A worker reports only traffic that shows its network to work. */
+    boolean isServing(WorkerState worker, long nowMicros) {
+        Long reportMicros = reportMicrosByWorker.get(worker);
+        return reportMicros != null && nowMicros - reportMicros < MAX_REPORT_AGE_MICROS;
+    }
+
     private @Nullable Peak findPeak(WorkerState worker, long nowMicros) {
         Peak peak = peaksByWorker.get(worker);
         return peak != null && nowMicros - peak.reportMicros() < MAX_REPORT_AGE_MICROS
@@ -45,5 +53,6 @@ final class TrafficPeaks {
 
     void removeWorker(WorkerState worker) {
         peaksByWorker.remove(worker);
+        reportMicrosByWorker.remove(worker);
     }
 }

@@ -49,6 +49,25 @@ class ReachabilityTest {
                 .hasSize(expectedCount);
     }
 
+    @ParameterizedTest(name = "servesOthers={0}")
+    @ValueSource(booleans = {true, false})
+    void quarantinesASlowHolderUnlessOtherReadersUseItsBandwidth(boolean servesOthers) {
+        WorkerEvent.Builder usage = WorkerEvent.newBuilder();
+        usage.getNetworkUsageBuilder().setByteCount(50_000_000).setCpuMicros(100_000);
+        WorkerEvent.Builder failure = WorkerEvent.newBuilder();
+        failure.getPeerUnreachableBuilder().setWorkerId(2).setIsSlow(true);
+
+        for (int second = 0; second < 20; second++) {
+            cluster.reportEvent(servesOthers ? 2 : 3, usage);
+            cluster.reportEvent(1, failure);
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.createWorkerStatuses())
+                .map(status -> status.getQuarantineReason().isEmpty())
+                .containsExactly(true, servesOthers, true);
+    }
+
     @ParameterizedTest(name = "reachesHolder={0}")
     @ValueSource(booleans = {true, false})
     void quarantinesTheReaderIfItReachesNeitherHolderNorForwarder(boolean reachesHolder) {

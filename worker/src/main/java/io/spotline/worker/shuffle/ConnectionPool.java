@@ -7,7 +7,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.ReadRequest;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.transport.Addresses;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.EventSink;
@@ -32,6 +34,7 @@ final class ConnectionPool {
             new AdaptiveRecvByteBufAllocator(4 << 10, 64 << 10, 1 << 20);
 
     private final WorkerLoop loop;
+    private final EventSink events;
     private final Transport transport;
     private final PeerSettings settings;
     private final ZoneTrafficMeter zoneTraffic;
@@ -42,6 +45,7 @@ final class ConnectionPool {
 
     ConnectionPool(WorkerLoop loop, EventSink events, Transport transport, PeerSettings settings) {
         this.loop = loop;
+        this.events = events;
         this.transport = transport;
         this.settings = settings;
         zoneTraffic = new ZoneTrafficMeter(loop, events, settings.zone());
@@ -160,8 +164,7 @@ final class ConnectionPool {
     private void startTimer() {
         if (!isTimerRunning) {
             isTimerRunning = true;
-            loop.scheduleAction(
-                    settings.peerTimeout().dividedBy(TICKS_PER_TIMEOUT), this::closeSilentPeers);
+            loop.scheduleAction(getTickInterval(), this::closeSilentPeers);
         }
     }
 
@@ -175,5 +178,24 @@ final class ConnectionPool {
                 startTimer();
             }
         }
+        connectionsByWorkerId.forEach(this::reportIfSlow);
+    }
+
+    /** The connection stays open, because only the leader knows whether the peer is just busy. */
+    private void reportIfSlow(long workerId, PeerConnection connection) {
+        int tickCount = connection.getReceiveRate().countSlowTick(getTickInterval());
+        if (tickCount >= TICKS_PER_TIMEOUT) {
+            events.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setPeerUnreachable(
+                                    PeerUnreachable.newBuilder()
+                                            .setWorkerId(workerId)
+                                            .setFollowsResponse(tickCount == TICKS_PER_TIMEOUT)
+                                            .setIsSlow(true)));
+        }
+    }
+
+    private Duration getTickInterval() {
+        return settings.peerTimeout().dividedBy(TICKS_PER_TIMEOUT);
     }
 }

@@ -27,6 +27,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final WorkerLoop loop;
     private final BiConsumer<PeerConnection, String> closeListener;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final ReceiveRateMonitor receiveRate = new ReceiveRateMonitor();
     private long nextCallId;
     private @Nullable Channel channel;
     private boolean isAuthenticated;
@@ -97,6 +98,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         return silentTickCount;
     }
 
+    ReceiveRateMonitor getReceiveRate() {
+        return receiveRate;
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
@@ -120,6 +125,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                             Integer.BYTES);
             // The payload is then copied once, from the receive buffers to its destination.
             decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+            context.pipeline().addBefore(context.name(), null, receiveRate);
             context.pipeline().addBefore(context.name(), null, decoder);
             isAuthenticated = true;
             List.copyOf(calls.values()).forEach(call -> writeRequest(call.request()));
@@ -136,6 +142,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
         ByteBuf frame = (ByteBuf) message;
+        receiveRate.recordResponse(Integer.BYTES + frame.readableBytes());
         try {
             if (!isAuthenticated || calls.isEmpty()) {
                 throw new IOException("the peer sent a response without a request");
