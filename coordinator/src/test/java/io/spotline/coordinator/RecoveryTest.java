@@ -4,8 +4,10 @@ import static io.spotline.coordinator.TestGroup.parseReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
 import io.spotline.protocol.message.PriceChanged;
@@ -63,6 +65,25 @@ class RecoveryTest extends SingleMemberFixture {
         recoverGroup();
 
         assertThat(group.listJobIds()).containsExactlyElementsOf(jobIds);
+    }
+
+    @Test
+    void registryFindsTheFenceAfterItsLastReadEntryIsDeleted() throws Exception {
+        group.submitJob("a");
+        var layout = new StoreLayout(group.getStoreUri());
+        try (var store = new ClusterStore(ObjectStores.createDefault(), layout)) {
+            var registry = new GroupRegistry(store, layout);
+            assertThat(registry.findCurrentGroup()).isPresent();
+            group.submitJob("b");
+            group.stopMember(0);
+            long lastNumber = new DecisionLog(store, layout).readLastEntry(0).number();
+            Coordinator.recoverGroup(group.getStoreUri());
+            for (long number = 1; number <= lastNumber; number++) {
+                store.deleteObject(layout.getDecisionUri(number));
+            }
+
+            assertThat(registry.findCurrentGroup()).isEmpty();
+        }
     }
 
     @Test

@@ -140,10 +140,15 @@ public final class GroupRegistry {
 
     /** Returns the group epoch of the last decision. */
     synchronized int readGroupEpoch() throws IOException {
-        if (lastEntryNumber == 0 || decisionLog.containsEntry(lastEntryNumber + 1)) {
+        // An operator can have deleted entry lastEntryNumber together with its successor.
+        if (lastEntryNumber == 0
+                || decisionLog.containsEntry(lastEntryNumber + 1)
+                || !decisionLog.containsEntry(lastEntryNumber)) {
             NumberedEntry last = decisionLog.readLastEntry(lastEntryNumber);
-            lastEntryNumber = last.number();
-            groupEpoch = last.entry().getGroupEpoch();
+            if (last.number() > lastEntryNumber) {
+                lastEntryNumber = last.number();
+                groupEpoch = last.entry().getGroupEpoch();
+            }
         }
         return groupEpoch;
     }
