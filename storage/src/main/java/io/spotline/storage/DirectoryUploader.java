@@ -29,9 +29,13 @@ public final class DirectoryUploader {
     private final String directoryUri;
     private final Map<String, OutputManifest> manifestsByDestinationUri = new LinkedHashMap<>();
 
-    private DirectoryUploader(ObjectStore store, String sourcePrefix, String directoryUri) {
+    private DirectoryUploader(ObjectStore store, Path source, String directoryUri) {
         this.store = store;
-        this.sourcePrefix = sourcePrefix;
+        String sourceUri = StorageUris.formatFileUri(source);
+        sourcePrefix =
+                Files.isDirectory(source)
+                        ? StorageUris.joinUri(sourceUri, "")
+                        : getParentUri(sourceUri);
         this.directoryUri = directoryUri;
     }
 
@@ -46,16 +50,26 @@ public final class DirectoryUploader {
     public static List<ObjectInfo> uploadDirectory(
             ObjectStore store, Path source, String directoryUri, Consumer<ObjectInfo> onUploaded)
             throws IOException {
-        String sourceUri = StorageUris.formatFileUri(source);
-        boolean isDirectory = Files.isDirectory(source);
-        String basePrefix =
-                isDirectory
-                        ? StorageUris.joinUri(sourceUri, "")
-                        : sourceUri.substring(0, sourceUri.lastIndexOf('/') + 1);
-        List<ObjectInfo> files =
-                isDirectory ? store.listObjects(basePrefix) : List.of(store.headObject(sourceUri));
-        new DirectoryUploader(store, basePrefix, directoryUri).uploadFiles(files, onUploaded);
+        List<ObjectInfo> files = listSourceFiles(store, source);
+        new DirectoryUploader(store, source, directoryUri).uploadFiles(files, onUploaded);
         return files;
+    }
+
+    /** Returns the URIs to which {@link #uploadDirectory} would write the local files. */
+    public static List<String> listDestinationUris(
+            ObjectStore store, Path source, String directoryUri) throws IOException {
+        DirectoryUploader uploader = new DirectoryUploader(store, source, directoryUri);
+        return listSourceFiles(store, source).stream()
+                .map(file -> uploader.mapUri(file.uri()))
+                .toList();
+    }
+
+    private static List<ObjectInfo> listSourceFiles(ObjectStore store, Path source)
+            throws IOException {
+        String sourceUri = StorageUris.formatFileUri(source);
+        return Files.isDirectory(source)
+                ? store.listObjects(StorageUris.joinUri(sourceUri, ""))
+                : List.of(store.headObject(sourceUri));
     }
 
     private void uploadFiles(List<ObjectInfo> files, Consumer<ObjectInfo> onUploaded)

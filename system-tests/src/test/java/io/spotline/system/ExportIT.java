@@ -188,6 +188,11 @@ class ExportIT extends WorkerFaultFixture {
             assertThat(launcher.runCommand("get", jobId, destination).expectExitCode(3).errors())
                     .contains("unfinished job");
         }
+        Files.createFile(
+                Files.createDirectories(directory.resolve("upload/alias/next")).resolve("file"));
+        assertThat(launcher.runCommand("put", "upload", ".").expectExitCode(3).errors())
+                .contains("unfinished job");
+        launcher.checkCommand("put", "upload", "real");
         assertThat(parent.resolve("next")).doesNotExist();
         launcher.checkCommand("get", jobId, "alias/next-copy");
     }

@@ -8,8 +8,8 @@ import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,7 +36,15 @@ final class PutCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         String directoryUri = StorageUris.resolveUri(destination, Path.of(""));
         try (ObjectStore store = connection.createStore()) {
-            connection.checkNotReserved(directoryUri, this::writesInto);
+            List<String> filePrefixes = new ArrayList<>();
+            for (String uri : DirectoryUploader.listDestinationUris(store, source, directoryUri)) {
+                filePrefixes.add(StorageUris.resolveLinks(uri) + "/");
+            }
+            connection.checkNotReserved(
+                    directoryUri,
+                    (_, outputUri) ->
+                            filePrefixes.stream()
+                                    .anyMatch(prefix -> prefix.startsWith(outputUri + "/")));
             List<ObjectInfo> files =
                     DirectoryUploader.uploadDirectory(store, source, directoryUri, _ -> {});
             long byteCount = files.stream().mapToLong(ObjectInfo::length).sum();
@@ -45,12 +53,5 @@ final class PutCommand implements Callable<Integer> {
                     files.size(), Formats.formatBytes((double) byteCount), directoryUri);
         }
         return ExitCode.SUCCESS.getNumber();
-    }
-
-    private boolean writesInto(String directoryUri, String outputUri) {
-        String prefix = StorageUris.joinUri(directoryUri, "");
-        return prefix.startsWith(outputUri + "/")
-                || (outputUri.startsWith(prefix)
-                        && Files.exists(source.resolve(outputUri.substring(prefix.length()))));
     }
 }
