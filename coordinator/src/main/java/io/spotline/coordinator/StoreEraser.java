@@ -1,20 +1,16 @@
 package io.spotline.coordinator;
 
+import io.spotline.coordinator.leader.AttemptCleaner;
 import io.spotline.coordinator.metadata.ClusterStore;
-import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.JobMetadata;
-import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
-import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
-import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.storage.ListPage;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,31 +59,14 @@ public final class StoreEraser {
      */
     public void deleteUnpublishedParts(String clusterStoreUri, boolean includesS3Outputs)
             throws IOException {
-        DecisionLog log = new DecisionLog(store, layout);
-        MetadataState state = new MetadataState();
-        state.applyImage(log.replayEntries(log.readLastEntry(0)));
-        OutputPublisher publisher = new OutputPublisher(store);
-        for (JobMetadata job : state.getJobs()) {
+        AttemptCleaner cleaner = AttemptCleaner.createFromLog(store, layout);
+        for (JobMetadata job : cleaner.state().getJobs()) {
             JobDefinition definition = job.getDefinition();
-            if (!new StoreLayout(clusterStoreUri).isStoreOf(definition)) {
-                continue;
-            }
-            // The parts of a commit on S3 are the output, whatever has happened to its manifest.
-            if (!StorageUris.isS3Uri(definition.getOutputUri())
-                    || (includesS3Outputs && hasNoCommit(state, job))) {
-                publisher.deleteUnpublishedAttempts(
-                        definition.getOutputUri(), definition.getJobId());
+            if (new StoreLayout(clusterStoreUri).isStoreOf(definition)
+                    && (includesS3Outputs || !StorageUris.isS3Uri(definition.getOutputUri()))) {
+                cleaner.deleteAttempts(store, job.getJobId());
             }
         }
-    }
-
-    /** A job loses its commit record when it is cleaned; under release 0.1.0, when it ended. */
-    private static boolean hasNoCommit(MetadataState state, JobMetadata job) {
-        return state.findActiveSubmission(job.getDefinition().getJobId()).isPresent()
-                && job.findRecord(RecordCase.COMMIT_DECIDED).isEmpty()
-                && job.findRecord(RecordCase.JOB_ENDED)
-                        .filter(end -> end.getJobEnded().getState().equals(JobStates.COMPLETED))
-                        .isEmpty();
     }
 
     /** Deletes the cluster's objects. A user can have other files in directories of equal names. */

@@ -5,7 +5,11 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.OutputReader;
+import io.spotline.system.jobs.NamedFilesJob;
 import io.spotline.system.jobs.ShellPipeJob;
+import io.spotline.testbed.store.FaultRule;
 import java.nio.file.Files;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,31 @@ class RunCleanupIT extends WorkerFaultFixture {
         startRun("trap 'trap \"\" TERM; kill 0' EXIT; cat").awaitResult().expectExitCode(0);
 
         assertThat(cluster.readOutput().lines()).containsExactly("0", "1");
+    }
+
+    @Test
+    void deletesTheSegmentsThatItsLeaderHasNotDeleted() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("DELETE", "/segments/", FaultRule.Action.HOLD_BEFORE));
+        Launcher launcher = new Launcher(directory);
+        cluster.getStoreVariables().forEach(launcher::setVariable);
+
+        launcher.checkCommand(
+                "run",
+                cluster.jobsJar,
+                NamedFilesJob.class.getName(),
+                "--output=" + OUTPUT_URI,
+                "--workers=2");
+
+        assertThat(cluster.store.listObjects(OUTPUT_URI + "/"))
+                .extracting(ObjectInfo::uri)
+                .noneMatch(uri -> uri.contains("/segments/"));
+        assertThat(
+                        new OutputReader(cluster.store)
+                                .downloadOutput(OUTPUT_URI, directory.resolve("download"))
+                                .files())
+                .isNotEmpty();
     }
 
     @Test

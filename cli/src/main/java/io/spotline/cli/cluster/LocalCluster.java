@@ -356,6 +356,10 @@ public final class LocalCluster implements AutoCloseable {
         return descriptor.formatCoordinatorAddresses();
     }
 
+    public StoreLayout getStoreLayout() {
+        return new StoreLayout(descriptor.storeUri());
+    }
+
     public ProcessTable getProcesses() {
         return processes;
     }
@@ -419,9 +423,7 @@ public final class LocalCluster implements AutoCloseable {
     public void deleteAttemptsOnClose(String localOutputUri) throws IOException {
         getReaper()
                 .addAttempts(
-                        localOutputUri,
-                        StorageUris.getPath(
-                                new StoreLayout(descriptor.storeUri()).getDecisionsUri()));
+                        localOutputUri, StorageUris.getPath(getStoreLayout().getDecisionsUri()));
     }
 
     private Reaper getReaper() {

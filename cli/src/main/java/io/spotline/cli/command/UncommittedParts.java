@@ -2,6 +2,7 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.coordinator.leader.AttemptCleaner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.ObjectStore;
@@ -11,10 +12,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the S3 parts of a job that ends with its temporary cluster. These objects are also the
- * data of a committed output, so they are deleted only if the job can no longer commit.
+ * data of a committed output, so all are deleted only if the job can no longer commit. Of a
+ * completed job, it deletes what the leader's cleanup would.
  */
 final class UncommittedParts implements LocalCluster.CloseListener {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
@@ -23,6 +26,7 @@ final class UncommittedParts implements LocalCluster.CloseListener {
     private final String outputUri;
     private final String attemptsUri;
     private boolean isAborted;
+    private @Nullable AttemptCleaner completedJobCleaner;
 
     UncommittedParts(JobReport report) {
         jobId = report.getJobId();
@@ -38,6 +42,12 @@ final class UncommittedParts implements LocalCluster.CloseListener {
                 state = client.cancelJob(jobId).getState();
             }
             isAborted = Set.of(JobStates.FAILED, JobStates.CANCELLED).contains(state);
+            if (state.equals(JobStates.COMPLETED)) {
+                try (ObjectStore store = ObjectStores.createDefault()) {
+                    completedJobCleaner =
+                            AttemptCleaner.createFromLog(store, cluster.getStoreLayout());
+                }
+            }
         } catch (IOException e) {
             printWarning(e);
         } catch (InterruptedException e) {
@@ -47,12 +57,12 @@ final class UncommittedParts implements LocalCluster.CloseListener {
 
     @Override
     public void handleStop() {
-        if (!isAborted) {
-            return;
-        }
         try (ObjectStore store = ObjectStores.createDefault()) {
+            if (completedJobCleaner != null) {
+                completedJobCleaner.deleteAttempts(store, HexFormat.fromHexDigitsToLong(jobId));
+            }
             // A publication can fail after the store has accepted its manifest.
-            if (store.findObject(OutputLayout.getManifestUri(outputUri)).isEmpty()) {
+            if (isAborted && store.findObject(OutputLayout.getManifestUri(outputUri)).isEmpty()) {
                 store.deletePrefix(attemptsUri + "/");
                 store.abortUploads(attemptsUri + "/");
             }

@@ -2,14 +2,11 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.protocol.Identifiers;
-import io.spotline.protocol.JobStates;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
-import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
-import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
@@ -18,7 +15,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -43,14 +39,12 @@ final class JobFinisher {
     private final Leader leader;
     private final LeaderContext context;
     private final MetadataState state;
-    private final OutputPublisher publisher;
     private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
 
     JobFinisher(Leader leader, LeaderContext context) {
         this.leader = leader;
         this.context = context;
         state = leader.getState();
-        publisher = new OutputPublisher(context.store());
     }
 
     /** Starts the work that follows from committed records. A repeated record does no harm. */
@@ -120,7 +114,7 @@ final class JobFinisher {
                 Thread.sleep(delay.minus(previousDelay));
                 previousDelay = delay;
             }
-            retryDeletion(job, () -> deleteAttempts(job, end));
+            retryDeletion(job, () -> deleteAttempts(job));
             retryDeletion(
                     job,
                     () ->
@@ -156,7 +150,7 @@ final class JobFinisher {
             if (!delays.isEmpty()
                     && elapsedMicros >= TimeUnit.MICROSECONDS.convert(delays.element())) {
                 delays.remove();
-                retryDeletion(job, () -> deleteAttempts(job, end));
+                retryDeletion(job, () -> deleteAttempts(job));
             } else {
                 Thread.sleep(RETENTION_POLL_INTERVAL);
             }
@@ -165,25 +159,9 @@ final class JobFinisher {
         leader.getDecisions().awaitLogged(state.getPosition().getSequence());
     }
 
-    private void deleteAttempts(JobDefinition job, MetadataRecord end) throws IOException {
-        if (!context.layout().isStoreOf(job)) {
-            return;
-        }
-        Optional<MetadataRecord> decision =
-                state.findJob(job.getJobId())
-                        .flatMap(found -> found.findRecord(RecordCase.COMMIT_DECIDED));
-        if (decision.isPresent() && !end.getIsCommitAbandoned()) {
-            publisher.deleteUncommittedAttempts(
-                    JobPublisher.convertCommit(job, decision.get().getCommitDecided()));
-            return;
-        }
-        // A job loses its commit record when it is cleaned; under release 0.1.0, when it ended.
-        boolean hasUnknownParts =
-                state.findActiveSubmission(job.getJobId()).isEmpty()
-                        || (StorageUris.isS3Uri(job.getOutputUri())
-                                && end.getJobEnded().getState().equals(JobStates.COMPLETED));
-        if (!hasUnknownParts) {
-            publisher.deleteUnpublishedAttempts(job.getOutputUri(), job.getJobId());
+    private void deleteAttempts(JobDefinition job) throws IOException {
+        if (context.layout().isStoreOf(job)) {
+            new AttemptCleaner(state).deleteAttempts(context.store(), job.getJobId());
         }
     }
 
