@@ -78,9 +78,11 @@ class StoreCopyIT extends WorkerFaultFixture {
     }
 
     @Test
-    void newLeaderFinishesWithoutTheCopies() throws Exception {
+    void newLeaderRestoresTheCopies() throws Exception {
         cluster.revokeLeader(List.of());
 
         assertThat(finishOnNewWorkers().getLeaderChangeCount()).isPositive();
+        List<String> numbers = readFinishedNumbers();
+        assertThat(earlyNumbers).anyMatch(number -> Collections.frequency(numbers, number) == 1);
     }
 }

@@ -100,6 +100,7 @@ final class RetainedJob {
         }
         return switch (record.getRecordCase()) {
             case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
+            case STORE_COPIES -> needsStoreCopies(record.getStoreCopies().getStageIndex());
             case JOB_ENDED -> acceptsEnd(record);
             default -> {
                 Slot slot = findSlot(record);
@@ -156,6 +157,11 @@ final class RetainedJob {
         Slot slot = findSlot(added.getRecord());
         if (slot != null) {
             removeRecord(sequencesBySlot.put(slot, sequence));
+            if (!needsStoreCopies(slot.stageIndex())) {
+                removeRecord(
+                        sequencesBySlot.remove(
+                                new Slot(RecordCase.STORE_COPIES, slot.stageIndex())));
+            }
         }
         sequences.add(sequence);
         recordsBySequence.put(sequence, added);
@@ -221,6 +227,12 @@ final class RetainedJob {
         return result.build();
     }
 
+    private boolean needsStoreCopies(int stageIndex) {
+        return !hasCheckpoint(stageIndex)
+                && !sequencesBySlot.containsKey(
+                        new Slot(RecordCase.CHECKPOINT_RELEASED, stageIndex));
+    }
+
     private boolean hasCheckpoint(int stageIndex) {
         return sequencesBySlot.containsKey(new Slot(RecordCase.CHECKPOINT_SAVED, stageIndex));
     }
@@ -276,6 +288,7 @@ final class RetainedJob {
             case STAGE_RESOLVED -> new Slot(kind, record.getStageResolved().getStageIndex());
             case STAGE_COMPLETED -> new Slot(kind, record.getStageCompleted().getStageIndex());
             case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
+            case STORE_COPIES -> new Slot(kind, record.getStoreCopies().getStageIndex());
             case CHECKPOINT_RELEASED ->
                     new Slot(kind, record.getCheckpointReleased().getStageIndex());
             case ACCOUNTING,

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.JobDefinition;
@@ -80,6 +81,28 @@ class MetadataStateTest {
         assertThat(state.findJob(1).orElseThrow().findRecord(MetadataRecord.RecordCase.JOB_ENDED))
                 .map(MetadataRecord::getJobEnded)
                 .contains(accounting.toBuilder().setState(JobStates.CANCELLED).build());
+    }
+
+    @Test
+    void keepsTheLatestStoreCopiesOfAStageUntilItsRelease() {
+        submitJob(1, "a", "s3://b/out");
+        MetadataRecord.Builder record = createRecord(1);
+        for (int objectId = 1; objectId <= 2; objectId++) {
+            record.getStoreCopiesBuilder().addCopiesBuilder().setObjectId(objectId);
+            applyRecord(record);
+        }
+        assertThat(state.findJob(1).orElseThrow().records())
+                .map(retained -> retained.getRecord().getStoreCopies().getCopiesCount())
+                .containsExactly(0, 2);
+
+        applyRecord(createRecord(1).setCheckpointReleased(CheckpointReleased.getDefaultInstance()));
+        applyRecord(record);
+
+        assertThat(
+                        state.findJob(1)
+                                .orElseThrow()
+                                .findRecord(MetadataRecord.RecordCase.STORE_COPIES))
+                .isEmpty();
     }
 
     @Test

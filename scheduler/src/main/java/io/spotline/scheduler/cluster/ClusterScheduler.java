@@ -11,6 +11,7 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
@@ -231,8 +232,7 @@ public final class ClusterScheduler implements Scheduler {
                             event.getCrossZoneTraffic().getByteCount());
             case SOURCE_READ -> components.sizer.applySourceRead(event.getSourceRead());
             case TASK_FAILED -> components.workerEvents.applyFailure(worker, event.getTaskFailed());
-            case TRANSFER_FINISHED ->
-                    components.workerEvents.applyTransfer(worker, event.getTransferFinished());
+            case TRANSFER_FINISHED -> applyTransfer(worker, event.getTransferFinished());
             case CORRUPT_PARTITION -> {
                 components.inventories.adoptCopies();
                 components.workerEvents.applyCorruption(worker, event.getCorruptPartition());
@@ -259,6 +259,15 @@ public final class ClusterScheduler implements Scheduler {
             case SLOW_FETCH, EVENT_NOT_SET -> {}
             case STORE_REACHABLE ->
                     components.health.recordStoreAccess(worker, event.getStoreReachable());
+        }
+    }
+
+    private void applyTransfer(WorkerState worker, TransferFinished result) {
+        if (components.inheritedCopies.hasRestore(result.getTransferId())) {
+            reconciler.adoptStoreCopy(() -> components.workerEvents.applyTransfer(worker, result));
+            components.inheritedCopies.finishRestore(result);
+        } else {
+            components.workerEvents.applyTransfer(worker, result);
         }
     }
 
@@ -331,6 +340,11 @@ public final class ClusterScheduler implements Scheduler {
                     reconciler.inheritAccounting(job, record);
                     DiskArbiter.inheritOrder(job, record.getDiskShortage());
                     FailureRule.inheritTimeouts(job, record.getDiskShortage());
+                }
+            }
+            case STORE_COPIES -> {
+                if (!hasStarted) {
+                    components.inheritedCopies.addCopies(job, record.getStoreCopies());
                 }
             }
             case HISTORY -> {
@@ -442,6 +456,7 @@ public final class ClusterScheduler implements Scheduler {
 
     private void runPass() {
         components.fleet.endExpiredBackoffs(outbox.getNowMicros());
+        components.inheritedCopies.adoptCopies();
         // The last run of a stage completes it.
         components.divisions.updateDivisions();
         components.reuser.advanceChecks();

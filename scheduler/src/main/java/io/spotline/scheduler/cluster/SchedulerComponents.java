@@ -53,6 +53,7 @@ import io.spotline.scheduler.stripe.ShardRepairer;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
+import io.spotline.scheduler.transfer.InheritedStoreCopies;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.RetainedJobs;
 import io.spotline.scheduler.transfer.StoreCopier;
@@ -80,6 +81,7 @@ final class SchedulerComponents {
     final LayoutPolicy layouts;
     final CheckpointTransfers checkpoints;
     final StoreCopier storeCopier;
+    final InheritedStoreCopies inheritedCopies;
     final StoreCopyPolicy storeCopyPolicy;
     final JobProgress progress;
     final StageReuser reuser;
@@ -125,6 +127,7 @@ final class SchedulerComponents {
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
         storeCopier = new StoreCopier(fleet, lineage, outbox);
+        inheritedCopies = new InheritedStoreCopies(fleet, storeCopier, outbox);
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
         shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, replicator, outbox);

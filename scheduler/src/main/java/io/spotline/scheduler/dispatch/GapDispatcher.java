@@ -70,7 +70,7 @@ public final class GapDispatcher {
                             for (Division.Gap gap : mergeGaps(task, taskGaps)) {
                                 if (!(isBlocked && task.needsInputs(gap.extracts()))
                                         && runningJobs.contains(task.stage.job)
-                                        && !task.stage.isYieldingDisks()) {
+                                        && !task.stage.isSuspended()) {
                                     gaps.add(new TaskGap(task, gap));
                                 }
                             }

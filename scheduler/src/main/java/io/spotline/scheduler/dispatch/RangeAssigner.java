@@ -87,7 +87,7 @@ public final class RangeAssigner {
                 && stage.layout.getDividedRangesCount() == 0
                 && stage.inputEdges.findInputGrid() != null
                 && !stage.inputEdges.blocksAllTasks()
-                && !stage.isYieldingDisks()
+                && !stage.isSuspended()
                 && !CheckpointPolicy.isWaitingForCheckpoint(stage);
     }
 

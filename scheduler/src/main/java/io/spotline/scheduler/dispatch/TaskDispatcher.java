@@ -137,7 +137,7 @@ public final class TaskDispatcher {
                     localTasksByStage.remove(current);
                     continue;
                 }
-                if (current.isYieldingDisks()) {
+                if (current.isSuspended()) {
                     continue;
                 }
                 boolean isReady =
@@ -316,10 +316,7 @@ public final class TaskDispatcher {
         Deque<Task> tasks =
                 job.runnableStages.stream()
                         .takeWhile(StageRun::isCompleted)
-                        .filter(
-                                stage ->
-                                        !stage.inputEdges.blocksAllTasks()
-                                                && !stage.isYieldingDisks())
+                        .filter(stage -> !stage.inputEdges.blocksAllTasks() && !stage.isSuspended())
                         .flatMap(
                                 stage ->
                                         stage.lineage.runnableRanks.stream()
@@ -389,7 +386,7 @@ public final class TaskDispatcher {
             }
             if (stage.lineage.runnableRanks.isEmpty()
                     || !stage.inputEdges.blocksAllTasks()
-                    || stage.isYieldingDisks()) {
+                    || stage.isSuspended()) {
                 continue;
             }
             Map<WorkerState, Integer> leaseCounts = new HashMap<>();

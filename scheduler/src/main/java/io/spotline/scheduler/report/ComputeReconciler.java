@@ -170,6 +170,19 @@ public final class ComputeReconciler {
                 worker.slotCount * (loss.getLossMicros() - loss.getLastReportMicros()));
     }
 
+    /** Runs {@code adoption}, which accepts a file whose time the takeover has written off. */
+    public void adoptStoreCopy(Runnable adoption) {
+        measureAddedSeconds(jobsById.values(), adoption)
+                .forEach(
+                        (job, seconds) -> {
+                            long micros =
+                                    job.writeOffs.takeUnknownMicros(
+                                            Math.max(0, (long) (1e6 * seconds)));
+                            job.addRecomputedMicros(-micros);
+                            ledger.retractDiscardedMicros(job, micros);
+                        });
+    }
+
     /** Spreads {@code pausedSeconds} evenly over the {@code adoptedSeconds} of all jobs. */
     private static void addPausedSeconds(
             double pausedSeconds, double adoptedSeconds, Map<JobRun, Double> acceptedSecondsByJob) {

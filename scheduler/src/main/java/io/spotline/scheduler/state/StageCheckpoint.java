@@ -9,9 +9,12 @@ public final class StageCheckpoint {
 
     public long uploadedBytes;
 
-    /** Whether this leader has started the upload of a {@link Partition#storeCopyId store copy}. */
+    /** Whether a leader has started the upload of a {@link Partition#storeCopyId store copy}. */
     public boolean hasStoreCopies;
 
     /** The number of restores in flight. */
     public int restoreCount;
+
+    /** The number of an earlier leader's store copies that this one has yet to adopt. */
+    public int inheritedCopyCount;
 }

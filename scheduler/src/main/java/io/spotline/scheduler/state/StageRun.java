@@ -306,6 +306,11 @@ public final class StageRun {
                 : isResolved() || (progress.isResolutionProposed && !progress.isCompletionProposed);
     }
 
+    /** Returns whether the stage's tasks must not be leased now. */
+    public boolean isSuspended() {
+        return checkpoint.inheritedCopyCount > 0 || isYieldingDisks();
+    }
+
     /** Returns whether the stage may neither run nor be restored, for lack of disk space. */
     public boolean isYieldingDisks() {
         StageRun firstStage = job.diskSchedule.firstStage;

@@ -44,15 +44,12 @@ public final class WriteOffs {
     public long takeMicros(long workerId, long adoptedMicros, boolean hasMissedTakeover) {
         Long writtenOffMicros = microsByWorkerId.remove(workerId);
         long ownMicros = writtenOffMicros == null ? 0 : Math.min(writtenOffMicros, adoptedMicros);
-        if (!hasMissedTakeover) {
-            return ownMicros;
-        }
-        long micros =
-                Math.min(
-                        microsByWorkerId.getOrDefault(UNKNOWN_WORKER_ID, 0L),
-                        adoptedMicros - ownMicros);
-        microsByWorkerId.computeIfPresent(UNKNOWN_WORKER_ID, (_, total) -> total - micros);
-        return ownMicros + micros;
+        return ownMicros + (hasMissedTakeover ? takeUnknownMicros(adoptedMicros - ownMicros) : 0);
+    }
+
+    /** Removes and returns up to {@code maxMicros} of the time that takeovers have written off. */
+    public long takeUnknownMicros(long maxMicros) {
+        return takeExcessMicros(UNKNOWN_WORKER_ID, 0, maxMicros);
     }
 
     public Map<Long, Long> getMicrosByWorkerId() {

@@ -10,6 +10,7 @@ import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.Partition;
 import io.spotline.scheduler.state.Piece;
+import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,8 +25,7 @@ import java.util.function.Predicate;
 
 /**
  * Copies single finished files to the object store before their stage completes, and restores them
- * when no worker has them. Like a copy on a peer, a store copy is soft state: no record lists it, a
- * new leader does not know it, and its reader verifies the digest.
+ * when no worker has them. The reader of such a store copy verifies the digest.
  */
 public final class StoreCopier {
     /** Files outside these bounds are not offered to the policy. */
@@ -33,7 +33,7 @@ public final class StoreCopier {
 
     private static final long MAX_FILE_BYTES = 64L << 20;
 
-    private static final int MAX_TRANSFER_COUNT = 64;
+    static final int MAX_TRANSFER_COUNT = 64;
 
     /** No further upload starts beyond this size, because tasks and checkpoints share the store. */
     private static final long MAX_UPLOADING_BYTES = 8L << 20;
@@ -52,6 +52,7 @@ public final class StoreCopier {
     private final Fleet fleet;
     private final Lineage lineage;
     private final Outbox outbox;
+    private final StoreCopyRecorder recorder;
 
     private long uploadingBytes;
     private long uploadRetryMicros;
@@ -61,6 +62,7 @@ public final class StoreCopier {
         this.fleet = fleet;
         this.lineage = lineage;
         this.outbox = outbox;
+        recorder = new StoreCopyRecorder(outbox);
     }
 
     /** Call when {@code file} has a new holder. */
@@ -80,10 +82,23 @@ public final class StoreCopier {
         file.storeCopyId = 0;
     }
 
-    /** Gives {@code file} a store copy that the resumed job has made; 0 is none. */
+    /**
+     * Gives {@code file} a store copy that the resumed job or an earlier leader has made; 0 is
+     * none.
+     */
     public void adoptCopy(Partition file, long objectId) {
         file.storeCopyId = objectId;
-        lineage.markChanged(file);
+        lineage.markChanged(file.task.partition);
+    }
+
+    void markCopied(StageRun stage) {
+        stage.checkpoint.hasStoreCopies = true;
+    }
+
+    List<WorkerState> listRestoreWorkers() {
+        return fleet.getWorkersByLoad().stream()
+                .filter(worker -> canTransfer(worker) && fleet.mayUseStore(worker))
+                .toList();
     }
 
     /** The partitions of a completed stage are left to its checkpoint. */
@@ -109,6 +124,7 @@ public final class StoreCopier {
                 .toList()
                 .forEach(this::removeTransfer);
         startRestores();
+        recorder.proposeRecordIfDue();
         while (!uploadCandidates.isEmpty()
                 && transfersById.size() < MAX_TRANSFER_COUNT
                 && uploadingBytes < MAX_UPLOADING_BYTES
@@ -124,7 +140,7 @@ public final class StoreCopier {
         return transfer.file.stage.job.isEnding || !canTransfer(transfer.worker);
     }
 
-    private static boolean canTransfer(WorkerState worker) {
+    static boolean canTransfer(WorkerState worker) {
         return worker.isRegistered && !worker.isUnreachable() && !worker.hasStoreQuarantine;
     }
 
@@ -134,7 +150,7 @@ public final class StoreCopier {
                 .min(CheckpointTransfers.WRITER_ORDER)
                 .ifPresent(
                         writer -> {
-                            file.stage.checkpoint.hasStoreCopies = true;
+                            markCopied(file.stage);
                             uploadingBytes += file.storedBytes;
                             startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, file, writer);
                         });
@@ -145,10 +161,7 @@ public final class StoreCopier {
         if (lostFiles.isEmpty()) {
             return;
         }
-        List<WorkerState> workers =
-                fleet.getWorkersByLoad().stream()
-                        .filter(worker -> canTransfer(worker) && fleet.mayUseStore(worker))
-                        .toList();
+        List<WorkerState> workers = listRestoreWorkers();
         List<Partition> suspendedFiles = new ArrayList<>();
         while (!lostFiles.isEmpty()
                 && !workers.isEmpty()
@@ -205,6 +218,7 @@ public final class StoreCopier {
             // A file that was lost meanwhile is already being recomputed.
             if (file.isAvailable()) {
                 file.storeCopyId = result.getTransferId();
+                recorder.markChanged(file.stage);
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
@@ -17,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreCopySimulationTest {
     private static final int WORKER_COUNT = 8;
@@ -125,7 +125,7 @@ class StoreCopySimulationTest {
 
     @ParameterizedTest
     @EnumSource
-    void newLeaderRecomputesTheFilesThatOnlyTheStoreHas(FileKind kind) {
+    void storeCopiesSurviveTheLossOfTheFleetAndTheLeader(FileKind kind) {
         List<TraceEvent> events = new ArrayList<>(replaceFleet());
         events.add(WORKER_COUNT, new TraceEvent(LOSS_SECONDS + 7, Kind.KILL_LEADER, 0, 1));
 
@@ -133,17 +133,9 @@ class StoreCopySimulationTest {
                 runJob(createJob(kind, SMALL_OUTPUT_BYTES), PolicyKind.ADAPTIVE, events);
 
         assertThat(result.report().getLeaderChangeCount()).isEqualTo(1);
-        assertThat(result.measurements().restoredBytes()).isZero();
-    }
-
-    @Test
-    @ExpectedToFail("No record lists a store copy, so a new leader does not know it.")
-    void storeCopiesSurviveTheLossOfTheFleetAndTheLeader() {
-        List<TraceEvent> events = new ArrayList<>(replaceFleet());
-        events.add(WORKER_COUNT, new TraceEvent(LOSS_SECONDS + 7, Kind.KILL_LEADER, 0, 1));
-        JobProfile job = createJob(FileKind.PARTITIONS, SMALL_OUTPUT_BYTES);
-
-        assertThat(computeWorkFactor(runJob(job, PolicyKind.ADAPTIVE, events))).isLessThan(1.2);
+        assertThat(computeWorkFactor(result)).isLessThan(1.2);
+        assertThat(result.report().getComputeSeconds() / WORK_SECONDS)
+                .isCloseTo(computeWorkFactor(result), within(0.1));
     }
 
     @ParameterizedTest
