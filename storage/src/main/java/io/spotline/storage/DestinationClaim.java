@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reserves the destination of an export or upload for the selected outputs of one commit. */
 final class DestinationClaim {
     /** Hadoop and globs ignore a leading period. A glob refuses a claim without a manifest. */
     static final String NAME = ".spotline-export";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DestinationClaim.class);
 
     private final ObjectStore store;
     private final String prefix;
@@ -48,8 +53,15 @@ final class DestinationClaim {
     }
 
     void releaseClaim() throws IOException {
-        if (isHeld()) {
-            store.deleteObject(prefix + NAME);
+        Optional<ObjectInfo> object = store.findObject(prefix + NAME);
+        if (object.isPresent() && isHeld()) {
+            try {
+                store.deleteVersion(object.get());
+            } catch (StoreAccessDeniedException e) {
+                LOGGER.warn(
+                        "Cannot delete the upload's claim; allow s3:DeleteObject: {}",
+                        e.getMessage());
+            }
         }
     }
 }

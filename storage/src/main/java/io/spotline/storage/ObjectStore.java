@@ -187,7 +187,7 @@ public interface ObjectStore extends AutoCloseable {
     /** Deletes those of the objects that exist, with their older versions. Not atomic. */
     void deleteObjects(Collection<String> uris) throws IOException;
 
-    /** Deletes the object if its current version is {@code object}. */
+    /** Deletes the object if its current version is {@code object}. Older versions stay. */
     void deleteVersion(ObjectInfo object) throws IOException;
 
     /**

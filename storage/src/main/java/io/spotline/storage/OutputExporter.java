@@ -98,9 +98,10 @@ public final class OutputExporter {
         List<OutputManifest.Entry> missingFiles =
                 manifest.files().stream().filter(file -> !intactFiles.contains(file)).toList();
         if (!missingFiles.isEmpty()) {
-            if (copiesByPath.containsKey(SUCCESS_MARKER_NAME)) {
+            ObjectInfo marker = copiesByPath.get(SUCCESS_MARKER_NAME);
+            if (marker != null) {
                 checkClaim();
-                store.deleteObject(prefix + SUCCESS_MARKER_NAME);
+                store.deleteVersion(marker);
             }
             copyFiles(missingFiles, sourcesByPath);
         }
@@ -109,13 +110,54 @@ public final class OutputExporter {
         // Those of a process that was killed.
         store.abortUploads(
                 prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
+        writeMarkers();
+        return findProgress().orElseThrow();
+    }
+
+    /** S3 has no write that is conditional on another key, so the claim is checked around each. */
+    private void writeMarkers() throws IOException {
+        checkClaim();
         if (!store.putIfAbsent(
                 prefix + OutputLayout.MANIFEST_NAME,
                 manifest.convertToPlainLayout().encodeJson())) {
             throw new OutputConflictException(prefix, "it has the manifest of another commit");
         }
-        store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]);
-        return findProgress().orElseThrow();
+        try {
+            checkClaim();
+            store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]);
+            checkClaim();
+        } catch (OutputConflictException e) {
+            withdrawMarkers();
+            throw e;
+        }
+    }
+
+    /**
+     * Deletes this export's manifest, unless an upload of the same output has completed the
+     * destination, and a success marker that has no manifest.
+     */
+    private void withdrawMarkers() throws IOException {
+        Map<String, ObjectInfo> objectsByPath = listDestination();
+        boolean isUploaded =
+                !objectsByPath.containsKey(DestinationClaim.NAME)
+                        && manifest.files().stream()
+                                .allMatch(file -> objectsByPath.containsKey(file.path()));
+        ObjectInfo manifestObject = objectsByPath.get(OutputLayout.MANIFEST_NAME);
+        if (manifestObject != null
+                && !isUploaded
+                && OutputManifest.findManifest(store, prefix)
+                        .equals(Optional.of(manifest.convertToPlainLayout()))) {
+            store.deleteVersion(manifestObject);
+        }
+        String manifestUri = prefix + OutputLayout.MANIFEST_NAME;
+        ObjectInfo marker = objectsByPath.get(SUCCESS_MARKER_NAME);
+        if (marker != null && store.findObject(manifestUri).isEmpty()) {
+            store.deleteVersion(marker);
+            // All markers have one ETag, so that of a later export can have been deleted.
+            if (store.findObject(manifestUri).isPresent()) {
+                store.putIfAbsent(marker.uri(), new byte[0]);
+            }
+        }
     }
 
     /**
@@ -201,8 +243,12 @@ public final class OutputExporter {
     private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {
         String uri = prefix + file.path();
         try {
-            while (!store.copyObject(source, uri)
-                    && !isIntactCopy(store.findObject(uri).orElse(null), file)) {
+            while (true) {
+                boolean isCreated = store.copyObject(source, uri);
+                ObjectInfo copy = store.findObject(uri).orElse(null);
+                if (isIntactCopy(copy, file)) {
+                    break;
+                }
                 if (!new OutputReader(store).hasContent(source, file)) {
                     throw new StorageException(
                             source.uri(),
@@ -211,7 +257,16 @@ public final class OutputExporter {
                             null);
                 }
                 checkClaim();
-                store.deleteObject(uri);
+                if (copy != null) {
+                    if (isCreated) {
+                        throw new StorageException(
+                                uri,
+                                "the copy %s differs from its source %s"
+                                        .formatted(uri, source.uri()),
+                                null);
+                    }
+                    store.deleteVersion(copy);
+                }
             }
         } catch (StoreUnavailableException e) {
             // Another process may have finished the export, and aborted this upload.

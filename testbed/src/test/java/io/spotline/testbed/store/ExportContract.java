@@ -18,6 +18,7 @@ import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -31,9 +32,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -194,15 +197,135 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
-    default void failsARepeatedExportOfADamagedSource() throws IOException {
+    default void failsEveryExportOfADamagedSource() throws IOException {
         commitOutput("out", 1);
         ObjectInfo part =
                 Globs.expandGlob(getStore(), getBaseUri() + "out/counts/*1.tsv").getFirst();
         getStore().putBytes(part.uri(), new byte[(int) part.length()]);
-        exportOutput("out", "plain");
 
-        assertThatThrownBy(() -> exportOutput("out", "plain")).hasMessageContaining("is damaged");
-        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
+        for (int count = 0; count < 2; count++) {
+            assertThatThrownBy(() -> exportOutput("out", "plain"))
+                    .hasMessageContaining("is damaged");
+            assertThat(listPaths("plain")).doesNotContain("_SUCCESS", "_manifest.json");
+            // A repetition must delete a marker that is beside a damaged copy.
+            getStore().putBytes(getBaseUri() + "plain/_SUCCESS", new byte[0]);
+        }
+    }
+
+    private void exportThroughProxy(InvocationHandler handler) throws IOException {
+        String outputUri = getBaseUri() + "out";
+        new OutputExporter(
+                        createStoreProxy(handler),
+                        outputUri,
+                        new OutputReader(getStore()).readManifest(outputUri),
+                        getBaseUri() + "plain")
+                .exportFiles();
+    }
+
+    @Test
+    default void keepsOlderVersionsOfAReplacedCopy() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        getStore().putBytes(getBaseUri() + "plain/counts/part-00001.tsv", new byte[1]);
+        List<String> methodNames = new CopyOnWriteArrayList<>();
+
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    methodNames.add(method.getName());
+                    return invokeStore(method, arguments);
+                });
+
+        // The other deletion methods also delete the older versions.
+        assertThat(methodNames)
+                .filteredOn(name -> name.startsWith("delete"))
+                .containsOnly("deleteVersion");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_manifest.json", "_SUCCESS"})
+    default void withdrawsItsMarkersFromAReusedDestination(
+            String markerName, @TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        commitOutput("other", 2);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        Files.createFile(directory.resolve("_SUCCESS"));
+        String prefix = getBaseUri() + "plain/";
+        List<Executable> laterWriters =
+                List.of(
+                        () -> {},
+                        () -> exportOutput("other", "plain"),
+                        () -> {
+                            exportOutput("other", "plain");
+                            getStore()
+                                    .deleteObjects(
+                                            List.of(
+                                                    prefix + "_manifest.json",
+                                                    prefix + "_SUCCESS"));
+                        },
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), directory, prefix, _ -> {}));
+
+        for (Executable laterWriter : laterWriters) {
+            List<String> expectedPaths = new CopyOnWriteArrayList<>();
+            InvocationHandler replaceBeforeMarker =
+                    (_, method, arguments) -> {
+                        if (method.getName().equals("putIfAbsent")
+                                && arguments[0].equals(prefix + markerName)) {
+                            getStore().deletePrefix(prefix);
+                            laterWriter.execute();
+                            expectedPaths.addAll(listPaths("plain"));
+                        }
+                        return invokeStore(method, arguments);
+                    };
+
+            assertThatThrownBy(() -> exportThroughProxy(replaceBeforeMarker))
+                    .isInstanceOf(OutputConflictException.class);
+
+            assertThat(listPaths("plain")).isEqualTo(expectedPaths);
+            getStore().deletePrefix(prefix);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("S3 cannot make the marker's PUT conditional on the claim")
+    default void leavesNoMarkerIfKilledAfterALateWrite() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+        InvocationHandler killAfterMarker =
+                (_, method, arguments) -> {
+                    if (method.getName().equals("putIfAbsent")
+                            && arguments[0].equals(prefix + "_SUCCESS")) {
+                        getStore().deletePrefix(prefix);
+                        invokeStore(method, arguments);
+                        throw new IllegalStateException("killed");
+                    }
+                    return invokeStore(method, arguments);
+                };
+
+        assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
+
+        assertThat(listPaths("plain")).isEmpty();
+    }
+
+    @Test
+    default void uploadsAnOutputWithoutDeletePermission(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        ObjectStore restrictedStore =
+                createStoreProxy(
+                        (_, method, arguments) -> {
+                            if (method.getName().startsWith("delete")) {
+                                throw new StoreAccessDeniedException(getBaseUri(), null);
+                            }
+                            return invokeStore(method, arguments);
+                        });
+
+        DirectoryUploader.uploadDirectory(
+                restrictedStore, directory, getBaseUri() + "copy", _ -> {});
+
+        assertThat(Globs.expandGlob(getStore(), getBaseUri() + "copy/counts/*")).hasSize(3);
     }
 
     @Test
