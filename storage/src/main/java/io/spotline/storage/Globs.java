@@ -376,8 +376,16 @@ public final class Globs {
             try {
                 findManifest(outputUri);
             } catch (StoreAccessDeniedException e) {
-                if (listing.objects().containsKey(OutputLayout.getManifestUri(outputUri))) {
+                String manifestUri = OutputLayout.getManifestUri(outputUri);
+                // Without the marker of an export, a file with the manifest's name can be
+                // unrelated.
+                if (listing.objects().containsKey(manifestUri)
+                        || (isListed(manifestUri)
+                                && isListed(outputUri + OutputExporter.SUCCESS_MARKER_NAME))) {
                     throw e;
+                }
+                if (isListed(outputUri + DestinationClaim.NAME)) {
+                    throw createUnfinishedExportException(outputUri);
                 }
                 // Credentials can be limited to a prefix below this directory.
                 manifestsByOutputUri.put(outputUri, Optional.empty());
@@ -389,6 +397,18 @@ public final class Globs {
                     prefix,
                     recursive,
                     listing);
+        }
+    }
+
+    /**
+     * Tests for an object that the credentials cannot read; false if they cannot list it either.
+     */
+    private boolean isListed(String uri) throws IOException {
+        try {
+            return store.listPage(uri, false, null).objects().stream()
+                    .anyMatch(object -> object.uri().equals(uri));
+        } catch (StoreAccessDeniedException _) {
+            return false;
         }
     }
 
