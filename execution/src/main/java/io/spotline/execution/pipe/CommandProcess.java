@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
@@ -43,6 +44,8 @@ final class CommandProcess implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     // A background process can keep the command's stderr open.
     private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
+    // A background process that only polls uses less CPU time than this per idleOutputTimeout.
+    private static final int MIN_PROGRESS_CPU_TICKS = 100;
     private static final int SIGNAL_STATUS_BASE = 128;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
@@ -62,6 +65,7 @@ final class CommandProcess implements Closeable {
     private final Thread outputWriter;
     private final FutureTask<@Nullable Void> outcome;
     private volatile @Nullable Throwable outputFailure;
+    private volatile boolean awaitsSession;
     private long polledOutputBytes;
 
     CommandProcess(
@@ -146,6 +150,14 @@ final class CommandProcess implements Closeable {
 
     private static ProcessBuilder createCopier(Path workingDirectory) {
         return CommandSession.createBuilder(List.of(COPY_PROGRAM), workingDirectory);
+    }
+
+    /**
+     * Makes the run last until the command's background processes, which can write its output
+     * files, have exited. Call before {@link #finishProcess}.
+     */
+    void includeBackgroundProcesses() {
+        awaitsSession = true;
     }
 
     /** Writes {@code line} and a line feed, blocking while the command is busy. */
@@ -237,6 +249,12 @@ final class CommandProcess implements Closeable {
         if (failure == null && hasUnreadInput(inputPipe)) {
             failure = "exited before it had read all of its input";
         }
+        // The input has ended, so awaitsSession has its final value.
+        if (failure == null && awaitsSession && !waitForEndOfSession()) {
+            failure =
+                    "exited, but left a background process that was idle for %d s and could still write an output file; wait for it, kill it, or start it with setsid"
+                            .formatted(idleOutputTimeout.toSeconds());
+        }
         checkCancellation();
         if (outputFailure != null) {
             throw new IOException(
@@ -285,6 +303,31 @@ final class CommandProcess implements Closeable {
                 return false;
             }
         }
+        return true;
+    }
+
+    /**
+     * Returns false if the session's processes neither exit nor compute for {@code
+     * idleOutputTimeout}.
+     */
+    private boolean waitForEndOfSession() throws IOException, InterruptedException {
+        long progressNanos = System.nanoTime();
+        long progressTicks = 0;
+        for (OptionalLong ticks = CommandSession.sumCpuTicks(process.pid());
+                ticks.isPresent();
+                ticks = CommandSession.sumCpuTicks(process.pid())) {
+            checkCancellation();
+            checkTimeout();
+            pollOutput();
+            if (Math.abs(ticks.getAsLong() - progressTicks) >= MIN_PROGRESS_CPU_TICKS) {
+                progressTicks = ticks.getAsLong();
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > idleOutputTimeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        awaitsSession = false;
         return true;
     }
 
@@ -353,7 +396,10 @@ final class CommandProcess implements Closeable {
     }
 
     private synchronized void killProcesses() {
-        boolean isIncomplete = process.isAlive() || outputCopier.isAlive();
+        boolean isIncomplete =
+                process.isAlive()
+                        || outputCopier.isAlive()
+                        || (awaitsSession && CommandSession.sumCpuTicks(process.pid()).isPresent());
         List<ProcessHandle> descendants =
                 process.isAlive() ? process.descendants().toList() : List.of();
         // The parent goes first: it could otherwise outlive a child and exit with status 0.

@@ -1,12 +1,19 @@
 package io.spotline.execution.pipe;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +34,12 @@ public final class CommandSession {
     static final String START_ERROR_PREFIX = "setsid: ";
 
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(5);
+
+    // Indexes of the fields of /proc/PID/stat after the program's name.
+    private static final int STATE_INDEX = 0;
+    private static final int SESSION_INDEX = 3;
+    private static final int USER_TICKS_INDEX = 11;
+    private static final int SYSTEM_TICKS_INDEX = 12;
 
     // The loop finds the session's other process groups, such as that of `timeout`.
     private static final String WATCHDOG_SCRIPT =
@@ -70,6 +83,35 @@ public final class CommandSession {
         OutputStream input = watchdog.getOutputStream();
         input.write((leader.pid() + "\n").getBytes(US_ASCII));
         input.flush();
+    }
+
+    /** Returns the CPU time of the session's running processes, or empty if it has none. */
+    static OptionalLong sumCpuTicks(long sessionId) {
+        return Stream.of(Objects.requireNonNull(new File("/proc").list()))
+                .filter(name -> Character.isDigit(name.charAt(0)))
+                .flatMapToLong(pid -> readCpuTicks(pid, sessionId))
+                .reduce(Long::sum);
+    }
+
+    private static LongStream readCpuTicks(String pid, long sessionId) {
+        String status;
+        try (InputStream input = new FileInputStream("/proc/" + pid + "/stat")) {
+            status = new String(input.readAllBytes(), ISO_8859_1);
+        } catch (IOException _) {
+            // The process has exited.
+            return LongStream.empty();
+        }
+        String[] fields =
+                status.substring(status.lastIndexOf(')') + 1)
+                        .strip()
+                        .split(" ", SYSTEM_TICKS_INDEX + 2);
+        return fields.length > SYSTEM_TICKS_INDEX
+                        && Long.parseLong(fields[SESSION_INDEX]) == sessionId
+                        && !fields[STATE_INDEX].equals("Z")
+                ? LongStream.of(
+                        Long.parseLong(fields[USER_TICKS_INDEX])
+                                + Long.parseLong(fields[SYSTEM_TICKS_INDEX]))
+                : LongStream.empty();
     }
 
     /** Ends the watchdog, and leaves the session's processes running. */

@@ -187,6 +187,38 @@ class PipeTest {
     }
 
     @Test
+    void waitsForABackgroundProcessThatWritesAFile() throws Exception {
+        try (CommandProcess process =
+                startScript(
+                        "(sleep 2; echo complete >out.txt) >/dev/null 2>&1 &",
+                        new AtomicBoolean())) {
+            process.includeBackgroundProcesses();
+            process.finishProcess();
+        }
+
+        assertThat(directory.resolve("out.txt")).hasContent("complete");
+    }
+
+    @Test
+    void killsIdleBackgroundProcessThatCouldWriteAFile() throws Exception {
+        try (CommandProcess process =
+                startScript(
+                        "sleep 1000 >/dev/null & echo $!",
+                        Duration.ofSeconds(2),
+                        new AtomicBoolean())) {
+            Path commandLine = Path.of("/proc", waitUntilOutputExists().strip(), "cmdline");
+            process.includeBackgroundProcesses();
+
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(CommandFailedException.class)
+                    .hasMessageContaining("background process");
+            waitUntil(
+                    "the background process has exited",
+                    () -> !readIfPresent(commandLine).contains("sleep"));
+        }
+    }
+
+    @Test
     void killsIdleBackgroundProcessThatKeepsStdoutOpen() throws Exception {
         try (CommandProcess process =
                 startScript("sleep 1000 & echo $!", Duration.ofMillis(100), new AtomicBoolean())) {
