@@ -8,7 +8,9 @@ import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
+import io.spotline.api.TsvOptions;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.LegacyInputFormat;
 import io.spotline.genomics.BamFormat;
@@ -460,6 +462,38 @@ class ExactRecordsTest {
     }
 
     @Test
+    void readsEveryLineOfCommittedParts() throws Exception {
+        String[] lines = {"\uFEFFa", "", "\0", ""};
+        TsvOptions options = TsvOptions.DEFAULT.withNullMarker("NA");
+        Path output =
+                runJob(
+                        pipeline -> {
+                            createCells(pipeline, lines).writeText("lines", Cell::text);
+                            createCells(pipeline, "\"a,b\"", "a\0")
+                                    .writeTsv("cells", OutputOptions.DEFAULT, options);
+                        });
+        writeManifest(output);
+
+        assertThat(readRecords(pipeline -> pipeline.readText(output + "/lines/part-*")))
+                .containsExactly(lines);
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        createCells(
+                                                        pipeline,
+                                                        pipeline
+                                                                .loadTsv(
+                                                                        output + "/cells/part-*",
+                                                                        Cell.class,
+                                                                        options)
+                                                                .stream()
+                                                                .map(Cell::text)
+                                                                .toArray(String[]::new))
+                                                .map(String.class, Cell::text)))
+                .containsExactly("\"a,b\"", "a\0");
+    }
+
+    @Test
     void readsEveryValueOfNamedTsvFiles() throws Exception {
         String[] values = {"\uFEFFa", "", ".", " "};
         Path output =
@@ -633,6 +667,25 @@ class ExactRecordsTest {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             return new String(input.readAllBytes(), ISO_8859_1);
         }
+    }
+
+    /** Marks the result of {@link #runJob} as committed, as a cluster does. */
+    private static void writeManifest(Path output) throws IOException {
+        List<String> entries = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(output)) {
+            for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+                entries.add(
+                        "{\"path\": \"%1$s\", \"object\": \"%1$s\", \"length\": %2$d, \"xxh3\": \"%3$016x\"}"
+                                .formatted(output.relativize(file), Files.size(file), 0));
+            }
+        }
+        Files.writeString(
+                output.resolve("_manifest.json"),
+                """
+                {"format": "spotline-output", "version": 1, "jobId": "1", "commitId": "1",
+                 "outputs": ["cells", "lines"], "files": %s}
+                """
+                        .formatted(entries));
     }
 
     private String writeInput(String name, String content) throws IOException {

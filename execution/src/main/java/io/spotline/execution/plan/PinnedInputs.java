@@ -168,7 +168,9 @@ public final class PinnedInputs {
                     for (int index = 0; index < objects.size(); index++) {
                         ObjectInfo object = objects.get(index);
                         PinnedFile.Builder file =
-                                PinnedFile.newBuilder().setUri(object.logicalUri());
+                                PinnedFile.newBuilder()
+                                        .setUri(object.logicalUri())
+                                        .setIsCommitted(splits.get(index).getIsCommitted());
                         if (splits.get(index).hasTsvColumns()) {
                             file.setTsvColumns(splits.get(index).getTsvColumns());
                         }

@@ -123,6 +123,7 @@ public final class SourceReader {
                                         createWholeSplit(file.getUri(), file.getContent().size())
                                                 .toBuilder()
                                                 .setTsvColumns(file.getTsvColumns())
+                                                .setIsCommitted(file.getIsCommitted())
                                                 .build())
                         .toList();
         List<InputSplit> laterObjects = new ArrayList<>(splits);

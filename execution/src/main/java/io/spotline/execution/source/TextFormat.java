@@ -7,7 +7,10 @@ import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 
-/** One record per line of UTF-8 text. Empty lines are records, except at the end of the file. */
+/**
+ * One record per line of UTF-8 text. Empty lines are records, except at the end of a file that is
+ * not a part of a job's output.
+ */
 public final class TextFormat implements InputFormat<String> {
     @Override
     public Class<String> getRecordType() {
@@ -21,10 +24,11 @@ public final class TextFormat implements InputFormat<String> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
-        try (LineReader lines = LineReader.open(split)) {
+        boolean isPart = WrittenColumns.isCommittedPart(split);
+        try (LineReader lines = isPart ? LineReader.openVerbatim(split) : LineReader.open(split)) {
             long emptyLineCount = 0;
             while (lines.readLine()) {
-                if (lines.getLength() == 0) {
+                if (lines.getLength() == 0 && !isPart) {
                     emptyLineCount++;
                 } else {
                     emitEmptyLines(emptyLineCount, output);

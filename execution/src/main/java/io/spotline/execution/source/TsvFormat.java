@@ -54,7 +54,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         boolean isDescribed = WrittenColumns.isDescribed(split);
         try (LineReader lines =
-                isDescribed && !hasHeader
+                (isDescribed || WrittenColumns.isCommittedPart(split)) && !hasHeader
                         ? LineReader.openVerbatim(split)
                         : LineReader.open(split)) {
             List<String> columnNames = parser.getComponentNames();

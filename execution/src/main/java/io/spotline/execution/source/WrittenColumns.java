@@ -5,6 +5,7 @@ import io.spotline.api.TabFields;
 import io.spotline.api.TsvOptions;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
+import io.spotline.storage.StorageUris;
 import java.lang.reflect.RecordComponent;
 import java.util.BitSet;
 import java.util.Optional;
@@ -50,6 +51,17 @@ final class WrittenColumns {
 
     boolean isCommitted() {
         return object.getIsCommitted();
+    }
+
+    /**
+     * Returns whether the file is a committed part with lines, none of which is padding or a
+     * signature.
+     */
+    static boolean isCommittedPart(FileSplit split) {
+        String name = StorageUris.getFileName(split.getFileUri());
+        return getObject(split).getIsCommitted()
+                && name.startsWith("part-")
+                && !name.endsWith(".parquet");
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
