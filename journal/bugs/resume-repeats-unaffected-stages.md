@@ -19,15 +19,18 @@ reason for a lookup's rerun. `ResumeIT` checks both. Multi-release jars needed o
 
 **Cost:** A limit can be up to twice its former value, within the same maximum. A total that crosses a power of two still reruns the joins.
 
+## Libraries in the definition
+
+| Case | Fix, and why it reuses nothing stale | Tests in `StageEditTest` |
+| --- | --- | --- |
+| An operator is added, and the job's static initializer uses a library, or `define` logs | Only the initializer counts if `define` uses no library and shares no mutable static field with it. The second condition covers a list that the initializer gives a library and `define` fills. | `addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheInitializerUses` |
+| A stage reads an `ObjectMapper` | An unreadable object of a library counts as the library's static fields do: by the code, arguments and loaded files that can have produced it. That had been rejected because the code can read a file or a variable, which is [now recorded](resume-ignores-external-reads.md). Own code that reads a clock or a random source still reruns the stage. | `stageWithAnUnreadableLibraryObjectIsComparable`, `editOfTheOriginOfAnUnreadableObjectChangesTheIdentity`, `unreadableObjectThatCanHoldTheTimeIsNotComparable` |
+
+Both were also run with Jackson 2.18 and Logback on a cluster. An unreadable object of the JDK, such as a `Collator`, still reruns its stage.
+
 ## Open
 
-Neither rejected rule was built; each has a counterexample.
-
-| Case | Rejected rule | Counterexample |
-| --- | --- | --- |
-| An operator is added to `define`, and both the definition and an earlier stage use a library | Compare only the instructions that call the library | Any branch, loop or assignment in `define` can decide what those calls receive, and the library can keep that in a static field. A sound slice needs a data-flow analysis with aliasing. |
-| | Omit `define` if only the static initializer calls the library | The initializer gives the library a JDK list, which `define` fills. |
-| A stage reads a static `ObjectMapper` | Compare the code that creates a value that cannot be read | That code can read an environment variable or a file, and `define` can configure the value afterwards. |
-| | Skip the fields that cannot be read | They can hold settings as well as caches, and nothing marks which. |
-
-`StageEditTest.addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheDefinitionUses` and `stageWithAPartlyUnreadableConstantIsComparable` are expected to fail.
+An operator is added to a `define` that itself calls a library, which an earlier stage uses too.
+`StageEditTest.addedFilterKeepsTheIdentityOfAStageWhoseLibraryDefineCalls` is expected to fail.
+Comparing only the instructions that call the library was rejected and not built: any branch, loop or assignment in `define` can decide what those
+calls receive. A sound slice needs a data-flow analysis with aliasing.

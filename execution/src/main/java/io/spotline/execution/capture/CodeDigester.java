@@ -133,8 +133,15 @@ final class CodeDigester {
         return digester.digestMethods(List.of());
     }
 
+    /** Covers the job's static initializer, and all that it exposes to a library. */
+    static Code digestInitializer(JobClasses classes) {
+        return new CodeDigester(classes, Scope.DEFINITION_WITH_LIBRARIES)
+                .digestMethods(
+                        List.of(StaticFields.getInitializer(classes.getJobClass().getName())));
+    }
+
     /** Covers what runs in each process before the first task. */
-    static Code digestDefinition(JobClasses classes, Scope scope) {
+    static Code digestDefinition(JobClasses classes, Scope scope, boolean includesInitializer) {
         String jobName = classes.getJobClass().getName();
         MemberName constructor = new MemberName(jobName, "<init>", "()V");
         MemberName define = new MemberName(jobName, "define", StaticFields.DEFINE_DESCRIPTOR);
@@ -147,7 +154,9 @@ final class CodeDigester {
             digester.addInstances(jobName);
         }
         return digester.digestMethods(
-                List.of(StaticFields.getInitializer(jobName), constructor, define));
+                includesInitializer
+                        ? List.of(StaticFields.getInitializer(jobName), constructor, define)
+                        : List.of(constructor, define));
     }
 
     private Code digestMethods(List<MemberName> roots) {
@@ -194,7 +203,7 @@ final class CodeDigester {
         pendingMethods.addAll(body.calledMethods);
         pendingMethods.addAll(body.callbacks);
         if (!scope.isDefinition()) {
-            pendingMethods.addAll(body.loggerLookups);
+            pendingMethods.addAll(body.loggerCalls);
             body.recordClassLiterals.forEach(this::addSignatureInstances);
             pendingMethods.addAll(body.operatorFunctions);
         }
@@ -234,6 +243,9 @@ final class CodeDigester {
         List<String> supertypeNames = JobClasses.listSupertypeNames(model);
         hash.putString(supertypeNames.toString());
         supertypeNames.forEach(this::addClass);
+        if (scope.exposesAllMembers()) {
+            pendingNamedClasses.add(className.replaceFirst("[^.]+$", "package-info"));
+        }
         // The job's initializer is part of the definition, and counts through its effects.
         if (!isJobClass(className)) {
             pendingMethods.add(StaticFields.getInitializer(className));

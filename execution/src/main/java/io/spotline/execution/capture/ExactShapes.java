@@ -106,6 +106,7 @@ final class ExactShapes implements ShapeReader {
                 // The fields of the JDK's loggers are inaccessible.
                 if (value instanceof Logger logger) {
                     components.add(logger.getName());
+                    components.add(String.valueOf(logger.getLevel()));
                 } else if (value instanceof System.Logger logger
                         && ValueShapes.isInJdk(value.getClass())) {
                     components.add(logger.getName());
@@ -151,7 +152,10 @@ final class ExactShapes implements ShapeReader {
         }
         if (!classes.isOwnClass(type)
                 && ValueShapes.isLogger(type)
-                && LOGGING_PACKAGE.matcher(type.getPackageName()).find()) {
+                && LOGGING_PACKAGE.matcher(type.getPackageName()).find()
+                && (ValueShapes.isInJdk(type)
+                        || Logger.class.isAssignableFrom(type)
+                        || !listNameFields(type).isEmpty())) {
             return new Shape(Kind.FIELDS, 0, listNameFields(type), Set.of());
         }
         if (jarTypes.isEmpty() && ValueShapes.isGraph(type)) {

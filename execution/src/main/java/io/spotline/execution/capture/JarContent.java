@@ -150,6 +150,9 @@ final class JarContent {
         String className = entryName.replaceFirst("\\.class$", "").replace('/', '.');
         if (classes.hasOwnPackage(className)) {
             ownClassNames.add(className);
+            if (className.endsWith(".package-info")) {
+                addDigest(Reach.RESOURCES, digest);
+            }
             // The class loader uses the first entry with a name.
             digestsByOwnClassName.putIfAbsent(className, digest);
             return;

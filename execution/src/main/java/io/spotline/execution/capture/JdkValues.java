@@ -126,9 +126,14 @@ final class JdkValues {
             throw createUnreadableException(value);
         }
         return switch (value) {
+            // Nothing shows which other values share the memory of a direct or read-only buffer.
+            case ByteBuffer buffer when !buffer.hasArray() ->
+                    throw createUnreadableException(value);
             case ByteBuffer buffer ->
                     List.of(
-                            hashSegment(MemorySegment.ofBuffer(buffer.duplicate().clear())),
+                            buffer.array(),
+                            buffer.arrayOffset(),
+                            buffer.capacity(),
                             buffer.position(),
                             buffer.limit(),
                             buffer.order());

@@ -51,6 +51,8 @@ final class MethodBody {
                             "getLogger",
                             "(Ljava/lang/Class;)Lorg/apache/logging/log4j/Logger;"));
 
+    private static final Set<String> LOG_LEVELS = Set.of("trace", "debug", "info", "warn", "error");
+
     final List<MemberName> calledMethods = new ArrayList<>();
 
     /** The targets of lambdas and method references, except {@link #operatorFunctions}. */
@@ -72,8 +74,8 @@ final class MethodBody {
     /** The element classes of the arrays that the method creates. */
     final List<String> arrayElementClassNames = new ArrayList<>();
 
-    /** The calls that get the logger of a class literal, of which they use only the name. */
-    final List<MemberName> loggerLookups = new ArrayList<>();
+    /** The calls that log a message, or get the logger of a class literal by its name alone. */
+    final List<MemberName> loggerCalls = new ArrayList<>();
 
     /** How often an instance method loads {@code this}, other than to read a field. */
     int receiverUseCount;
@@ -129,8 +131,8 @@ final class MethodBody {
                                             && isOperatorArgument(index)
                                     ? recordClassLiterals
                                     : classLiterals);
-            case InvokeInstruction call when isLoggerLookup(index) ->
-                    loggerLookups.add(getName(call.method()));
+            case InvokeInstruction call when isLoggerLookup(index) || isLogStatement(call) ->
+                    loggerCalls.add(getName(call.method()));
             case InvokeInstruction call -> calledMethods.add(getName(call.method()));
             case FieldInstruction access -> addFieldAccess(access);
             case InvokeDynamicInstruction call ->
@@ -169,6 +171,16 @@ final class MethodBody {
             }
         }
         return false;
+    }
+
+    static boolean isLoggerType(String descriptor) {
+        return LOGGER_LOOKUPS.stream()
+                .anyMatch(lookup -> lookup.descriptor().endsWith(")" + descriptor));
+    }
+
+    private static boolean isLogStatement(InvokeInstruction call) {
+        return LOG_LEVELS.contains(call.name().stringValue())
+                && isLoggerType(call.owner().asSymbol().descriptorString());
     }
 
     private boolean isLoggerLookup(int index) {

@@ -60,6 +60,11 @@ final class StageIdentifier {
                     identity.setOpaqueOperatorName(operator.operatorName());
                 }
             }
+            identifier
+                    .digestAliasing()
+                    .ifPresentOrElse(
+                            valueHash::putLong,
+                            () -> identity.setUnknownOperatorName(stage.stage().getName()));
             if (!readerNames.isEmpty()) {
                 graph.setHasCommands(true);
             }

@@ -14,6 +14,7 @@ final class EditedJobs {
             """
             package org.example;
 
+            import com.vendor.library.Library.Mapper;
             import io.spotline.api.*;
             import java.io.*;
             import java.nio.ByteBuffer;
@@ -43,6 +44,11 @@ final class EditedJobs {
                 public static long setting;
                 public static long getValue() { return setting + EDIT; }
                 public static Object callback;
+                public static class Mapper {
+                    final Object cache = new java.lang.ref.SoftReference<>(null);
+                    public Object option;
+                    public Mapper(Object option) { this.option = option; }
+                }
                 public static String readFile(String name) throws Exception { return java.nio.file.Files.readString(java.nio.file.Path.of(name)); }
                 public static String describeObject(Object value) { return "" + value; }
                 public static long getLinkedValue() { return Jama.Maths.getValue(); }
@@ -103,6 +109,15 @@ final class EditedJobs {
                 "-d",
                 classes,
                 Files.writeString(root.resolve("Edited.java"), source.replace("EDIT", edit)),
+                Files.writeString(
+                        root.resolve("Log.java"),
+                        "package com.vendor.logging; public record Log(String prefix) {}"),
+                Files.writeString(
+                        root.resolve("package-info.java"),
+                        (source.contains("@interface Unit")
+                                        ? "@Edited.Unit(%s) ".formatted(edit)
+                                        : "")
+                                + "package org.example;"),
                 Files.writeString(
                         root.resolve("Maths.java"),
                         DEPENDENCY_SOURCE.replace("EDIT", editsDependency ? edit : "0")),

@@ -110,6 +110,15 @@ class ExternalReadsTest {
         assertThat(runJob(definition)).map(Map::size).containsExactly(1, 0, 1);
     }
 
+    @Test
+    void recordsWhatTheDefinitionReadsForAnUnreadableObject() throws Exception {
+        assertThat(
+                        runJob(
+                                        "var mapper = new Mapper(Cache.getText()); pipeline.range(1).writeText(\"out\", _ -> \"\" + mapper.option);")
+                                .getFirst())
+                .containsOnlyKeys("content:" + file);
+    }
+
     private Map<String, Long> recordReads(String lambdaBody) throws Exception {
         return runJob(
                         "pipeline.range(1).writeText(\"out\", row -> \"\" + callUnchecked(() -> %s));"

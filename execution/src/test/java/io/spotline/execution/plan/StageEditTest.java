@@ -431,32 +431,135 @@ class StageEditTest {
         assertThat(edited.get(7)).isNotEqualTo(original.get(7));
     }
 
-    @Test
-    @ExpectedToFail("All bytecode of define counts once the definition uses a library")
-    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheDefinitionUses() throws Exception {
-        String members = "static final long OFFSET = com.vendor.library.Library.getValue();";
-        String definition =
-                """
-                pipeline.range(1).keyByLong(_ -> OFFSET + com.vendor.library.Library.getValue())
-                        .getValues() EDIT .writeText("out", value -> "" + value);
-                """;
-
-        assertThat(identifyStages(members, definition, ".filter(value -> value > 0)"))
-                .startsWith(identifyStages(members, definition, "").getFirst());
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"OFFSET + com.vendor.library.Library.getValue()", "(int) MAPPER.option"})
+    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheInitializerUses(String key)
+            throws Exception {
+        checkAddedFilterKeepsFirstStage(
+                listLoggerDeclarations().getFirst()
+                        + "static final long OFFSET = com.vendor.library.Library.getValue();"
+                        + "static final Mapper MAPPER = new Mapper(1);",
+                "LOG.info(\"offset \" + OFFSET);",
+                key);
     }
 
     @Test
-    @ExpectedToFail("Nothing proves that an unreadable field is only a cache")
-    void stageWithAPartlyUnreadableConstantIsComparable() throws Exception {
+    @ExpectedToFail("All bytecode of define counts once it calls a library")
+    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryDefineCalls() throws Exception {
+        checkAddedFilterKeepsFirstStage("", "var mapper = new Mapper(1);", "(int) mapper.option");
+    }
+
+    private void checkAddedFilterKeepsFirstStage(String members, String setup, String key)
+            throws Exception {
+        String definition =
+                setup
+                        + "pipeline.range(1).keyByLong(_ -> %s).getValues() EDIT .writeText(\"out\", value -> \"\" + value);"
+                                .formatted(key);
+        StageIdentity original = identifyStages(members, definition, "").getFirst();
+
+        assertThat(original.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages(members, definition, ".filter(value -> value > 0)"))
+                .startsWith(original);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "static final Mapper mapper = new Mapper(1);, ''",
+        "'', var mapper = new Mapper(1);"
+    })
+    void stageWithAnUnreadableLibraryObjectIsComparable(String members, String setup)
+            throws Exception {
         checkEditKeepsFirstStage(
+                members,
+                setup
+                        + "pipeline.range(1).keyByLong(_ -> (int) mapper.option).getValues().writeText(\"out\", _ -> \"EDIT\");");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    static final Mapper mapper = new Mapper(EDIT); | ''
+                    static final Mapper mapper = new Mapper(0); | mapper.option = EDIT;
+                    static final List<Integer> LIST = new ArrayList<>(); static final Mapper mapper = new Mapper(LIST); | LIST.add(EDIT);
+                    static class Holder { static final int[] CELL = {0}; } static final Mapper mapper = new Mapper(Holder.CELL); | Holder.CELL[0] = EDIT;
+                    static int limit; static final Mapper mapper = new Mapper((IntSupplier) () -> limit); | limit = EDIT;
+                    static final Mapper mapper = new Mapper(new Object() { public int getLimit() { return EDIT; } }); | ''
+                    '' | var mapper = new Mapper((IntSupplier) () -> EDIT);
+                    """)
+    void editOfTheOriginOfAnUnreadableObjectChangesTheIdentity(String members, String setup)
+            throws Exception {
+        editChangesTheIdentityOfAComparableStage(members, setup, "mapper.option");
+    }
+
+    @Test
+    void operatorsWithDifferentUnreadableObjectsDiffer() throws Exception {
+        String definition =
+                "for (var mapper : List.of(new Mapper(1), new Mapper(2))) pipeline.range(1).keyByLong(_ -> (int) mapper.option).getValues().writeText(\"out\" + mapper.option, _ -> \"EDIT\");";
+
+        assertThat(identifyStages("", definition, ""))
+                .hasSize(4)
+                .satisfies(stages -> assertThat(stages.get(0)).isNotIn(stages.subList(1, 4)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LocalDate.now()", "new Date()", "System.nanoTime()", "Math.random()"})
+    void unreadableObjectThatCanHoldTheTimeIsNotComparable(String option) throws Exception {
+        assertThat(
+                        identifyStages(
+                                        "static final Mapper MAPPER = new Mapper(EDIT);",
+                                        "pipeline.range(1).writeText(\"out\", _ -> \"\" + MAPPER.option);",
+                                        option)
+                                .getFirst()
+                                .getUnknownOperatorName())
+                .isNotEmpty();
+    }
+
+    @Test
+    void editOfAPackageAnnotationChangesTheIdentity() throws Exception {
+        editChangesTheIdentityOfAComparableStage(
+                "/* EDIT */ @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Unit { int value(); }",
+                "",
+                "Edited.class.getPackage().getAnnotation(Unit.class).value()");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    var logger = java.util.logging.Logger.getAnonymousLogger(); logger.setLevel(java.util.logging.Level.parse("EDIT")); | logger.getLevel()
+                    Object logger = new com.vendor.logging.Log("EDIT"); | logger
+                    """)
+    void editOfALoggerWithoutANameChangesTheIdentity(String setup, String expression)
+            throws Exception {
+        editChangesTheIdentityOfAComparableStage("", setup, expression);
+    }
+
+    @Test
+    void editOfAliasingBetweenOperatorsPreventsReuse() throws Exception {
+        checkEditPreventsReuse(
+                "",
                 """
-                record Mapper(long offset, Object cache) {}
-                static final Mapper MAPPER = new Mapper(1, new java.lang.ref.SoftReference<>(null));
-                """,
-                """
-                pipeline.range(1).keyByLong(_ -> MAPPER.offset()).getValues()
-                        .writeText("out", _ -> "EDIT");
+                byte[] first = {0}, second = List.of(first, first.clone()).get(EDIT - 1);
+                pipeline.range(1).map(byte[].class, _ -> first).map(Boolean.class, value -> value == second)
+                        .writeText("out", value -> "" + value);
                 """);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".asReadOnlyBuffer()"})
+    void editOfAliasingWithABufferPreventsReuse(String view) throws Exception {
+        checkEditPreventsReuse(
+                "",
+                """
+                byte[] bytes = {0};
+                var buffer = ByteBuffer.wrap(EDIT == 1 ? bytes : bytes.clone())%s;
+                pipeline.range(1).writeText("out", _ -> ++bytes[0] + " " + buffer.get(0));
+                """
+                        .formatted(view));
     }
 
     @Test
