@@ -48,7 +48,9 @@ final class MachineLedger {
 
         boolean hasRegistered;
         boolean hasWorker;
-        boolean isReleased;
+
+        /** It can be released and exit between two observations. */
+        @Nullable WorkerState lastWorker;
 
         Entry(String pool, double nowSeconds) {
             this.pool = pool;
@@ -168,7 +170,7 @@ final class MachineLedger {
                 }
                 entry.hasRegistered = true;
                 entry.hasWorker = true;
-                entry.isReleased = worker.isReleased;
+                entry.lastWorker = worker;
                 entry.activeSeconds = nowSeconds;
             }
         }
@@ -187,7 +189,8 @@ final class MachineLedger {
         }
         entriesById.forEach(
                 (id, entry) -> {
-                    if (!entry.hasWorker && (entry.isReleased || isOrphan(entry, nowSeconds))) {
+                    boolean isReleased = entry.lastWorker != null && entry.lastWorker.isReleased;
+                    if (!entry.hasWorker && (isReleased || isOrphan(entry, nowSeconds))) {
                         orders.addTerminatedMachineIds(id);
                     }
                 });

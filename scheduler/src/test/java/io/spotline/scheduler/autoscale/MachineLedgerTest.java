@@ -63,6 +63,20 @@ class MachineLedgerTest {
     }
 
     @Test
+    void terminatesMachineWhoseWorkerIsReleasedAndExitsBetweenObservations() {
+        Fleet fleet = new Fleet();
+        fleet.addWorker(Registration.newBuilder().setMachineId("released").build(), 0);
+        ledger.applyListing(List.of(describeMachine("released", false)), 0);
+        ledger.observeWorkers(fleet.getWorkers(), 10);
+
+        fleet.findWorker(0).isReleased = true;
+        ledger.observeWorkers(List.of(), 20);
+
+        assertThat(ledger.deliverOrders(20).getTerminatedMachineIdsList())
+                .containsExactly("released");
+    }
+
+    @Test
     void terminatesReleasedMachineAtOnceAndOneWithoutWorkerAfterTimeout() {
         Fleet fleet = new Fleet();
         List<String> machineIds = List.of("released", "restarting", "working");
