@@ -164,9 +164,10 @@ public final class JobRun {
         this.submittedMicros = submittedMicros;
         this.inheritedBillingMicros = submittedMicros;
         StageGraph.Builder graph = submission.getGraph().toBuilder();
-        // Workers need only the reader names.
-        if (graph.getStageIdentitiesList().stream()
-                .allMatch(identity -> identity.getReaderNamesCount() == 0)) {
+        // Workers need the reader names, and the commands of a job that release 0.3.0 resumed.
+        if (!submission.hasResumption()
+                && graph.getStageIdentitiesList().stream()
+                        .allMatch(identity -> identity.getReaderNamesCount() == 0)) {
             graph.clearStageIdentities();
         }
         graph.getStagesBuilderList().stream()

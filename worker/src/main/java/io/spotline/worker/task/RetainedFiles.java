@@ -1,6 +1,7 @@
 package io.spotline.worker.task;
 
 import io.spotline.execution.external.ExternalValues;
+import io.spotline.execution.external.LegacyProgramDigester;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobStart;
@@ -149,6 +150,15 @@ final class RetainedFiles {
 
     private static List<Long> digestPrograms(JobStart start) {
         ReuseOrder order = start.getReuseOrder();
+        if (start.getGraph().getPlanVersion() == LegacyProgramDigester.PLAN_VERSION) {
+            return order.getStageIndexesList().stream()
+                    .map(start.getGraph()::getStageIdentities)
+                    .map(
+                            identity ->
+                                    LegacyProgramDigester.digestPrograms(
+                                            identity.getCommandArgumentsList()))
+                    .toList();
+        }
         List<Long> digests = new ArrayList<>();
         for (int row = 0; row < order.getStageIndexesCount(); row++) {
             List<String> names = order.getCommandFiles(row).getFileNamesList();
