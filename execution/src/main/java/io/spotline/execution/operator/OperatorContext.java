@@ -22,6 +22,9 @@ public record OperatorContext(
         @Nullable PositionGate gate,
         boolean isBehindCut,
         Rejection rejection) {
+    /** Up to release 0.3.0, a delayed record was listed with the file being read. */
+    private static final int MAX_LEGACY_PLAN_VERSION = 3;
+
     /** How the step lists a bad record, in a job that allows them. */
     public enum Rejection {
         /** With the file that the task is reading. */
@@ -59,7 +62,11 @@ public record OperatorContext(
                 || rejection == Rejection.FORBIDDEN) {
             throw recordFailure(record, cause);
         }
-        task.rejectRecord(name, isBehindCut, rejection == Rejection.BY_FILE, record, malformed);
+        boolean isFromCurrentFile =
+                task.getPlanVersion() <= MAX_LEGACY_PLAN_VERSION
+                        ? !isBehindCut
+                        : rejection == Rejection.BY_FILE;
+        task.rejectRecord(name, isBehindCut, isFromCurrentFile, record, malformed);
     }
 
     /** See {@link TaskContext#recordOperatorFailure}. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.JobJars;
 import io.spotline.execution.JobLoader;
@@ -128,6 +129,38 @@ class FormatVersionTest {
                 .hasMessageContaining("spreadsheet's quotes");
         assertThat(runJob(SheetJob.class, arguments, FormatVersion.V0))
                 .containsExactly("\"liver, left\"");
+    }
+
+    public static final class RejectingJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.allowBadRecords(1, "rejects");
+            pipeline.readText(pipeline.getArgument("input"))
+                    .pipe(Command.create("cat"), line -> line)
+                    .map(
+                            String.class,
+                            line -> {
+                                throw new MalformedRecordException(line);
+                            })
+                    .writeText("out", line -> line);
+        }
+    }
+
+    @Test
+    void keepsTheRejectedInputNameOfRelease030() throws Exception {
+        Path input = Files.writeString(directory.resolve("input"), "bad\n");
+        Path jar = JobJars.createJar(directory, FormatVersionTest.class);
+        JobStart.Builder start =
+                JobJars.createJobStart(jar, RejectingJob.class, Map.of("input", input.toString()))
+                        .toBuilder();
+        start.getGraphBuilder().setPlanVersion(3);
+
+        try (LoadedJob job = JobLoader.loadSubmittedJob(jar, start.build())) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("rejects"))
+                    .singleElement()
+                    .asString()
+                    .contains(input.toString());
+        }
     }
 
     private List<String> runJob(
