@@ -230,6 +230,27 @@ class ClusterDirectoryIT {
     }
 
     @Test
+    void deletesTheStoreOfAMovedClusterWhosePreviousPathIsReused() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        startCluster("--store=store").expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+        Path movedDirectory = Files.move(directory.resolve("cluster"), directory.resolve("copy"));
+        Path link = Files.createSymbolicLink(directory.resolve("cluster"), movedDirectory);
+        assertThat(launcher.runCommand("cluster", "down", "--delete").expectExitCode(3).errors())
+                .contains("has been moved");
+        Files.move(link, directory.resolve("link"));
+        startCluster("--cluster=copy").expectExitCode(0);
+        launcher.checkCommand("cluster", "down", "--cluster=copy");
+        startCluster().expectExitCode(0);
+        launcher.checkCommand("cluster", "down");
+
+        launcher.checkCommand("cluster", "down", "--delete", "--cluster=link");
+
+        assertThat(store).isEmptyDirectory();
+        assertThat(directory.resolve("link")).isEmptyDirectory();
+    }
+
+    @Test
     void deletesNoPartsThroughACopyOfTheStore() throws Exception {
         Files.createDirectory(directory.resolve("store"));
         startCluster("--store=store").expectExitCode(0);

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,8 +39,10 @@ final class ClusterEraser {
      */
     Optional<String> deleteStoredData() throws IOException {
         // A copy of the directory describes the same store and outputs as the original.
+        Path credentialsDirectory = Path.of(descriptor.credentialsDirectory());
         if (!descriptor.wasWrittenIn(cluster.getDirectory())
-                && Files.exists(Path.of(descriptor.credentialsDirectory()))) {
+                && Files.exists(credentialsDirectory)
+                && !credentialsDirectory.toRealPath().startsWith(cluster.getDirectory())) {
             return describeKeptData("this directory was a copy or a member of another cluster");
         }
         String storeUri = resolveStoreUri(cluster.getDirectory());
@@ -47,8 +50,7 @@ final class ClusterEraser {
         try (ObjectStore store = ObjectStores.createDefault()) {
             for (String name : readDirectoryNames(store, storeUri)) {
                 Path other = Path.of(name);
-                if (LocalCluster.isClusterDirectory(other)
-                        && !Files.isSameFile(other, cluster.getDirectory())) {
+                if (isCopy(other)) {
                     return describeKeptData("the cluster also exists in " + other);
                 }
             }
@@ -81,6 +83,22 @@ final class ClusterEraser {
                 ExitCode.REFUSED,
                 "the cluster is stopped but not deleted, because another may use its store %s: %s; run 'spotline cluster up' and repeat the command, or remove %s to leave the store"
                         .formatted(storeUri, obstacle.get(), cluster.getDirectory()));
+    }
+
+    /** A copy cannot change its store URI, nor the random access key of a built-in store. */
+    private boolean isCopy(Path otherDirectory) throws IOException {
+        if (!LocalCluster.isClusterDirectory(otherDirectory)
+                || Files.isSameFile(otherDirectory, cluster.getDirectory())) {
+            return false;
+        }
+        try {
+            ClusterDescriptor other = ClusterDescriptor.readDescriptor(otherDirectory);
+            return other.storeUri().equals(descriptor.storeUri())
+                    && Objects.equals(other.localStore(), descriptor.localStore());
+        } catch (IOException _) {
+            // It can be the copy of another user or release.
+            return true;
+        }
     }
 
     /**

@@ -43,7 +43,8 @@ final class ClusterDownCommand implements Callable<Integer> {
                         "stopped the cluster; its jobs and store remain in " + directory);
             }
         }
-        if (LocalFiles.isAbsentOrEmpty(directory)) {
+        // The next 'cluster up' needs the target of a symbolic link.
+        if (!Files.isSymbolicLink(directory) && LocalFiles.isAbsentOrEmpty(directory)) {
             Files.deleteIfExists(directory.toRealPath());
         }
         return ExitCode.SUCCESS.getNumber();
