@@ -27,6 +27,40 @@ class BackupRestoreTest extends SingleMemberFixture {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void publishedJobIsNotCancelledAfterARestore() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJob(jobId);
+        restoreBackup();
+
+        assertThat(group.cancelJob(jobId).body()).contains("cannot be cancelled: it has completed");
+        group.wipeMember(0);
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.getJob(jobId).getState()).isEqualTo("completed");
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void repeatedJobHasAFullReport() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJob(jobId);
+        restoreBackup();
+        completeJob(jobId);
+
+        assertThat(group.getJob(jobId).getStagesList()).isNotEmpty();
+    }
+
+    private void completeJob(String jobId) throws Exception {
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+    }
+
     private long awaitFirstAttemptId() throws Exception {
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
             worker.awaitNextRegistration();

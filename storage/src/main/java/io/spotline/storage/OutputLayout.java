@@ -74,6 +74,17 @@ public final class OutputLayout {
         return Pattern.compile(Pattern.quote(attemptsUri) + outputsRegex).asMatchPredicate();
     }
 
+    /**
+     * Returns a test for the URIs of the job's segments and of files in its attempt directories.
+     */
+    static Predicate<String> createAttemptMatcher(String outputUri, long jobId) {
+        return Pattern.compile(
+                        Pattern.quote(getAttemptsUri(outputUri, jobId))
+                                + "/[^/]+"
+                                + getAttemptRegex(FileLists.SUFFIX))
+                .asMatchPredicate();
+    }
+
     private static String getAttemptRegex(String fileSuffix) {
         return fileSuffix.equals(FileLists.SUFFIX)
                 ? "/([0-9a-f]{16}|" + FileLists.SEGMENTS_DIRECTORY + ")/(?s:.+)"

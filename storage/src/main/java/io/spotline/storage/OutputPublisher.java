@@ -83,6 +83,18 @@ public final class OutputPublisher {
         return true;
     }
 
+    /** Returns whether {@code outputUri} holds a published output of {@code jobId}. */
+    public boolean isPublishedBy(String outputUri, long jobId) throws IOException {
+        return findOwnManifest(outputUri, jobId).isPresent()
+                && findOrphanedManifest(outputUri).isEmpty();
+    }
+
+    private Optional<OutputManifest> findOwnManifest(String outputUri, long jobId)
+            throws IOException {
+        return OutputManifest.findManifest(store, outputUri)
+                .filter(manifest -> manifest.jobId().equals(HexFormat.of().toHexDigits(jobId)));
+    }
+
     /**
      * Takes every step of a publication but the atomic one. Returns the name of the staging
      * directory for {@link #publishOutput(OutputCommit, String, PublicationGuard)}; "" on S3.
@@ -224,17 +236,49 @@ public final class OutputPublisher {
     }
 
     /**
-     * Deletes the attempts of a job that ended without a commit, once its end is replicated. Parts
-     * that the output's manifest lists stay.
+     * Deletes the attempts of a job that ended without a commit, once its end is replicated. The
+     * attempts that the output's manifest lists stay, with the files that a user has added.
      */
     public void deleteUnpublishedAttempts(String outputUri, long jobId) throws IOException {
+        deleteUnlistedAttempts(outputUri, jobId, /* requiresManifest= */ false);
+    }
+
+    /**
+     * As {@link #deleteUnpublishedAttempts}, for a job of which another execution has published.
+     * Only the manifest names the committed parts, so on S3 nothing is deleted once it is moved.
+     */
+    public void deleteRepeatedAttempts(String outputUri, long jobId) throws IOException {
+        deleteUnlistedAttempts(outputUri, jobId, /* requiresManifest= */ true);
+    }
+
+    private void deleteUnlistedAttempts(String outputUri, long jobId, boolean requiresManifest)
+            throws IOException {
         String attemptsUri = OutputLayout.getAttemptsUri(outputUri, jobId);
         if (!StorageUris.isS3Uri(outputUri)) {
             StagingDirectory.deleteAttemptsDirectory(StorageUris.getPath(attemptsUri));
             return;
         }
         store.abortUploads(attemptsUri);
-        deleteUnlistedObjects(outputUri, new HashSet<>(listLengths(attemptsUri).keySet()));
+        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
+        if (manifest.isPresent()) {
+            Set<String> publishedDirectoryUris =
+                    listPartUris(outputUri, manifest.get()).stream()
+                            .map(uri -> getAttemptDirectory(attemptsUri, uri))
+                            .collect(Collectors.toSet());
+            uris.removeIf(OutputLayout.createAttemptMatcher(outputUri, jobId).negate());
+            uris.removeIf(
+                    uri -> publishedDirectoryUris.contains(getAttemptDirectory(attemptsUri, uri)));
+        }
+        if (manifest.isPresent() || !requiresManifest) {
+            store.deleteObjects(uris);
+        }
+    }
+
+    /** Returns the prefix of {@code uri} that ends with its output name and object id. */
+    private static String getAttemptDirectory(String attemptsUri, String uri) {
+        int nameEndIndex = uri.indexOf('/', attemptsUri.length() + 1);
+        return uri.substring(0, uri.indexOf('/', nameEndIndex + 1) + 1);
     }
 
     /** Deletes those of {@code uris} that the output's present manifest does not list. */

@@ -42,7 +42,9 @@ public record AttemptCleaner(MetadataState state) {
                 StorageUris.isS3Uri(job.getOutputUri())
                         && (state.findActiveSubmission(jobId).isEmpty()
                                 || end.getJobEnded().getState().equals(JobStates.COMPLETED));
-        if (decision.isPresent() && !end.getIsCommitAbandoned()) {
+        if (metadata.findRecord(RecordCase.OUTPUT_FOUND).isPresent()) {
+            publisher.deleteRepeatedAttempts(job.getOutputUri(), jobId);
+        } else if (decision.isPresent() && !end.getIsCommitAbandoned()) {
             publisher.deleteUncommittedAttempts(
                     JobPublisher.convertCommit(job, decision.get().getCommitDecided()));
         } else if (!mayHavePublishedParts) {

@@ -148,7 +148,9 @@ final class JobPublisher {
         OutputCommit commit = convertCommit(job, proposal);
         CommitDecided.Builder decision = proposal.toBuilder().setIsVerified(true);
         verifyMarker(submission);
-        if (!publisher.holdsOutput(commit)) {
+        if (publisher.holdsOutput(commit)) {
+            OutputFinder.recordOutput(leader, job.getJobId());
+        } else {
             List<PartId> damagedParts = findDamagedParts(submission, proposal);
             verifyMarker(submission);
             if (!damagedParts.isEmpty()) {

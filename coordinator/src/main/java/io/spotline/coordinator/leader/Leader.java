@@ -34,6 +34,7 @@ final class Leader {
     private static final long TICK_MICROS = 50_000;
     private static final long FLUSH_POLL_MILLIS = 1000;
     private static final long ACCOUNTING_INTERVAL_MICROS = 1_000_000;
+    private static final Duration OUTPUT_CHECK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SCHEDULER_RESTART_DELAY = Duration.ofSeconds(1);
 
     /** A scheduler that runs this long after its wait for the workers ends a series of failures. */
@@ -106,6 +107,11 @@ final class Leader {
 
     private void runDecisionWriter() throws IOException, InterruptedException {
         long leaderEpoch = decisions.startTenure(clock);
+        // After a restore, no job may end before its check. An ordinary takeover is not delayed.
+        new OutputFinder(this, context.store())
+                .checkOutputs(
+                        streamUndecidedJobs().toList(),
+                        decisions.hasRestoredState() ? OUTPUT_CHECK_TIMEOUT : Duration.ZERO);
         SchedulerConfig config =
                 new SchedulerConfig(
                         leaderEpoch,

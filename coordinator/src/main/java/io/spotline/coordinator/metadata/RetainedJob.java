@@ -31,6 +31,7 @@ final class RetainedJob {
     private record Slot(RecordCase kind, int stageIndex) {}
 
     private static final Slot COMMIT_SLOT = new Slot(RecordCase.COMMIT_DECIDED, 0);
+    private static final Slot FOUND_OUTPUT_SLOT = new Slot(RecordCase.OUTPUT_FOUND, 0);
     private static final Slot END_SLOT = new Slot(RecordCase.JOB_ENDED, 0);
 
     private final NavigableMap<Long, StateRecord> recordsBySequence;
@@ -102,6 +103,7 @@ final class RetainedJob {
             case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
             case STORE_COPIES -> needsStoreCopies(record.getStoreCopies().getStageIndex());
             case JOB_ENDED -> acceptsEnd(record);
+            case OUTPUT_FOUND -> !sequencesBySlot.containsKey(COMMIT_SLOT);
             default -> {
                 Slot slot = findSlot(record);
                 yield slot != null && !sequencesBySlot.containsKey(slot);
@@ -132,7 +134,7 @@ final class RetainedJob {
     void addRecord(StateRecord added) {
         long sequence = added.getSequence();
         if (added.getRecord().hasJobEnded()) {
-            added = addRetainedData(addSavedCheckpoints(raiseTimes(added)));
+            added = addRetainedData(addSavedCheckpoints(raiseTimes(completeIfPublished(added))));
             removeProgressRecords();
         } else if (added.getRecord().hasDataSaved()) {
             DataSaved saved = added.getRecord().getDataSaved();
@@ -165,6 +167,24 @@ final class RetainedJob {
         }
         sequences.add(sequence);
         recordsBySequence.put(sequence, added);
+    }
+
+    /** A job whose output is published has completed, but a partial repetition lacks its totals. */
+    private StateRecord completeIfPublished(StateRecord end) {
+        if (!sequencesBySlot.containsKey(FOUND_OUTPUT_SLOT)
+                || end.getRecord().getJobEnded().getState().equals(JobStates.COMPLETED)) {
+            return end;
+        }
+        StateRecord.Builder result = end.toBuilder();
+        result.getRecordBuilder()
+                .getJobEndedBuilder()
+                .setState(JobStates.COMPLETED)
+                .clearFailure()
+                .clearForecast()
+                .clearStages()
+                .clearCounters()
+                .clearRejectedRecordCount();
+        return result.build();
     }
 
     /** A replayed end has its data already, and lacks the records that it was built from. */
@@ -257,6 +277,7 @@ final class RetainedJob {
                 slot ->
                         slot.kind() != RecordCase.CHECKPOINT_SAVED
                                 && !slot.equals(COMMIT_SLOT)
+                                && !slot.equals(FOUND_OUTPUT_SLOT)
                                 && !(slot.kind() == RecordCase.STAGE_COMPLETED
                                         && hasCheckpoint(slot.stageIndex())));
     }
@@ -294,6 +315,7 @@ final class RetainedJob {
             case ACCOUNTING,
                     COMMIT_DECIDED,
                     JOB_ENDED,
+                    OUTPUT_FOUND,
                     OUTPUT_MARKED,
                     PUBLICATION_STATE,
                     REUSE_CHECKED,

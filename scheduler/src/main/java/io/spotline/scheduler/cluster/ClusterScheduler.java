@@ -357,6 +357,7 @@ public final class ClusterScheduler implements Scheduler {
             case JOB_ENDED -> endJob(job);
             case REUSE_CHECKED -> components.reuser.applyCheck(job, record.getReuseChecked());
             case JOB_SUBMITTED,
+                    OUTPUT_FOUND,
                     OUTPUT_MARKED,
                     PUBLICATION_STATE,
                     DATA_SAVED,

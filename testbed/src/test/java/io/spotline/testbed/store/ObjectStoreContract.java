@@ -19,6 +19,7 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputCommit;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputManifest;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.OutputReader;
 import io.spotline.storage.PartVerifier;
@@ -505,6 +506,34 @@ abstract class ObjectStoreContract implements ExportContract {
         assertOutput(outputUri, 1);
         finishJob(store, secondCommit);
         assertOutput(outputUri, 1);
+    }
+
+    @Test
+    void cleanupOfARepeatedJobDeletesOnlyItsNewAttempts() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a directory output is outside the attempts");
+        String outputUri = base + "out";
+        finishJob(store, writeAttempts(store, outputUri, 1));
+        String partUri =
+                StorageUris.joinUri(
+                        outputUri,
+                        OutputManifest.findManifest(store, outputUri)
+                                .orElseThrow()
+                                .files()
+                                .getFirst()
+                                .object());
+        store.putBytes(partUri + ".md5", new byte[1]);
+        String repeatedUri = OutputLayout.getAttemptUri(outputUri, 1, "counts", ".tsv", 0, 50);
+        store.putBytes(repeatedUri, new byte[1]);
+        OutputPublisher publisher = new OutputPublisher(store);
+
+        publisher.deleteRepeatedAttempts(outputUri, 1);
+        assertThat(store.findObject(repeatedUri)).isEmpty();
+        publisher.deleteUnpublishedAttempts(outputUri, 1);
+        store.deleteObject(OutputLayout.getManifestUri(outputUri));
+        publisher.deleteRepeatedAttempts(outputUri, 1);
+
+        assertThat(store.findObject(partUri)).isPresent();
+        assertThat(store.findObject(partUri + ".md5")).isPresent();
     }
 
     @Test
