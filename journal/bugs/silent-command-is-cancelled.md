@@ -1,7 +1,8 @@
-# A healthy but silent command is cancelled (intended; not changed)
+# A healthy, silent command is cancelled although no task waits (open)
 
-- **Found by:** an independent tester (a model) of the core.
-- **Symptom:** On two slots, one command took 1 s, and two took 50 s without any output. One was cancelled after 35 s, so the job took 87 s instead of 52 s. Its output was right.
-- **Cause:** `HangBreaker` frees a slot when all running attempts are inactive for 30 s and four times their stage's longest result. The work that needs the slot is the other task's second attempt.
-- **Why it stays:** Two commands that hang show the leader the same, and their job would otherwise never end. Each cancellation quadruples the task's timeout, which bounds the repeated work.
-- **Change:** docs/architecture.md now says that a second attempt counts as work that needs a slot.
+Found by an independent tester (a model) of the core: two silent commands of 50 s beside one of 1 s took 87 s on two workers. The output is right, and 0.3.0 does the same.
+
+- **Cause:** if all running attempts are inactive, `HangBreaker` cancels one, so that a second attempt gets a slot.
+- **Why it is open:** the leader gets the same events from commands that hang. Without the cancellation, such hangs last until the idle timeout.
+- **Not tried:** reporting CPU use to the leader, which would spare commands that compute, but not those that wait; a second attempt beyond the worker's slots.
+- **Test:** `FailureHandlingTest.keepsSilentAttemptsWhileNoTaskWaits` is expected to fail.

@@ -24,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailureHandlingTest {
     private static final long ARRIVAL_TIMEOUT_MICROS = 480_000_000;
@@ -171,6 +172,21 @@ class FailureHandlingTest {
         }
 
         assertThat(cluster.isCommitDecided()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A silent command sends the same events as one that hangs")
+    void keepsSilentAttemptsWhileNoTaskWaits() {
+        startJob(2, 3);
+        cluster.finishTask(1);
+        List<Lease> silentLeases = List.copyOf(cluster.leases);
+        silentLeases.forEach(cluster::startTask);
+
+        for (int second = 0; second < 50; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.leases).containsAll(silentLeases);
     }
 
     @Test
