@@ -36,6 +36,7 @@ public final class Readers {
                 .filter(
                         method ->
                                 isRead(method)
+                                        || extendsFile(classes, method.className())
                                         || classes.getBody(method).calledMethods.stream()
                                                 .anyMatch(Readers::isRead))
                 .map(
@@ -49,6 +50,11 @@ public final class Readers {
                                                 .orElse(method.className())
                                         + "."
                                         + method.name());
+    }
+
+    private static boolean extendsFile(JobClasses classes, String className) {
+        return classes.listHierarchy(className).stream()
+                .anyMatch(model -> JobClasses.listSupertypeNames(model).contains("java.io.File"));
     }
 
     private static boolean isRead(MemberName method) {

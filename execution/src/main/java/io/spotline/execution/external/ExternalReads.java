@@ -4,6 +4,7 @@ import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
 
 import io.spotline.protocol.ProgramVersions;
 import java.io.File;
+import java.lang.classfile.ClassFile;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -54,11 +55,23 @@ public final class ExternalReads {
             return classFile;
         }
         return ReadProbes.insertProbes(classFile)
+                .filter(probed -> !extendsFile(probed))
                 .orElseGet(
                         () -> {
                             recordUnobservedClass(className);
                             return classFile;
                         });
+    }
+
+    /**
+     * A call can name such a class as the owner of a method of {@link File}, and then has no probe.
+     */
+    private static boolean extendsFile(byte[] classFile) {
+        return ClassFile.of()
+                .parse(classFile)
+                .superclass()
+                .filter(parent -> parent.name().equalsString("java/io/File"))
+                .isPresent();
     }
 
     public void recordUnobservedClass(String className) {

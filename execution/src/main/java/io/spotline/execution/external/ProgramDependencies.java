@@ -9,13 +9,17 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,6 +34,8 @@ final class ProgramDependencies {
             Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|js|awk)");
     private static final Pattern OWN_LOCATION =
             Pattern.compile("dirname|BASH_SOURCE|\\$\\{0%|__file__|__dir|FindBin");
+    private static final Pattern PARENT_DIRECTORY =
+            Pattern.compile("\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname");
     private static final Pattern IMPORT_STATEMENT =
             Pattern.compile("\\b(import|use|require\\w*)\\b");
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
@@ -47,6 +53,9 @@ final class ProgramDependencies {
                     .toList();
 
     private static final FileCache<List<String>> WORDS = new FileCache<>();
+    private static final FileCache<List<Path>> DIRECTORY_ENTRIES = new FileCache<>();
+    private static final FileCache<Map<String, List<String>>> WORDS_BY_SCRIPT_TEXT =
+            new FileCache<>();
 
     private final HashStream64 hash = Hashing.xxh3_64().hashStream();
     private final Set<String> visitedWords = new HashSet<>();
@@ -56,7 +65,9 @@ final class ProgramDependencies {
 
     /** Returns 0 if {@code word} denotes nothing, and no digest if it leads to a directory. */
     static OptionalLong digestWord(String word) {
-        if (!ProgramDigester.isVariable(word) && findPath(word).isEmpty()) {
+        if (!ProgramDigester.isVariable(word)
+                && findPath(word).isEmpty()
+                && listIndexes(word).isEmpty()) {
             return OptionalLong.of(0);
         }
         ProgramDependencies dependencies = new ProgramDependencies();
@@ -75,7 +86,13 @@ final class ProgramDependencies {
             hash.putLong(ExternalValues.digestText(value));
             Stream.ofNullable(value).flatMap(ProgramDigester::splitWords).forEach(this::addWord);
         } else {
-            findPath(word).ifPresentOrElse(this::addPath, () -> hash.putLong(0));
+            findPath(word)
+                    .ifPresentOrElse(
+                            this::addPath,
+                            () -> {
+                                hash.putLong(0);
+                                listIndexes(word).forEach(this::addWord);
+                            });
         }
     }
 
@@ -107,8 +124,9 @@ final class ProgramDependencies {
             }
             return PATH_DIRECTORIES.stream()
                     .map(directory -> directory.resolve(word))
-                    .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
-                    .findFirst();
+                    .filter(Files::isRegularFile)
+                    // A shell can also source a file that is not executable.
+                    .min(Comparator.comparing(file -> !Files.isExecutable(file)));
         } catch (InvalidPathException _) {
             return Optional.empty();
         }
@@ -131,34 +149,101 @@ final class ProgramDependencies {
     }
 
     private static List<String> readWords(Path file) throws IOException {
-        String text;
-        try (InputStream input = FileDigests.openFile(file)) {
-            text = new String(input.readNBytes(MAX_SCRIPT_BYTES), UTF_8);
-        }
+        String text = readText(file, MAX_SCRIPT_BYTES);
         if (text.startsWith("\177ELF")) {
             return listLibraries(file);
         }
-        if (text.startsWith("#!") || SCRIPT_NAME.matcher(getFileName(file)).matches()) {
+        if (isScript(file)) {
             // The system's scripts, such as zcat, name directories in their messages and fallbacks.
             Path script = file.toRealPath();
             return script.startsWith("/usr/bin") || script.startsWith("/bin")
                     ? List.of()
                     : listScriptWords(script, text);
         }
-        // A tool finds an index, such as genome.fa.bwt, by appending to the name.
-        return listSiblings(file)
-                .filter(sibling -> getFileName(sibling).startsWith(getFileName(file) + "."))
-                .map(Path::toString)
+        return listIndexes(file.toString());
+    }
+
+    /**
+     * A tool finds an index, such as genome.fa.bwt, by appending to {@code prefix}, which need not
+     * exist.
+     */
+    private static List<String> listIndexes(String prefix) {
+        try {
+            Path path = Path.of(prefix);
+            Path directory = path.resolveSibling(".");
+            if (!directory.isAbsolute()
+                    || FileDigests.isVirtual(path)
+                    || !Files.isDirectory(directory)) {
+                return List.of();
+            }
+            return DIRECTORY_ENTRIES
+                    .getValue(List.of(directory), () -> listSiblings(path).toList())
+                    .stream()
+                    .filter(sibling -> getFileName(sibling).startsWith(getFileName(path) + "."))
+                    .map(Path::toString)
+                    .toList();
+        } catch (IOException | InvalidPathException _) {
+            // The command cannot open such a path either.
+            return List.of();
+        }
+    }
+
+    /** Returns the words of the scripts under {@code directory}, without the scripts themselves. */
+    static List<String> listSideScriptWords(Path directory) throws IOException {
+        Map<String, List<String>> wordsByText =
+                WORDS_BY_SCRIPT_TEXT.getValue(
+                        PATH_DIRECTORIES.stream().filter(Files::isDirectory).toList(),
+                        ConcurrentHashMap::new);
+        List<String> words = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (isScript(file)) {
+                    words.addAll(
+                            wordsByText.computeIfAbsent(
+                                    readText(file, MAX_SCRIPT_BYTES),
+                                    text -> findWords(listCodeLines(text)).toList()));
+                }
+            }
+        }
+        return words;
+    }
+
+    private static boolean isScript(Path file) throws IOException {
+        return SCRIPT_NAME.matcher(getFileName(file)).matches() || readText(file, 2).equals("#!");
+    }
+
+    private static String readText(Path file, int maxBytes) throws IOException {
+        try (InputStream input = FileDigests.openFile(file)) {
+            return new String(input.readNBytes(maxBytes), UTF_8);
+        }
+    }
+
+    private static List<String> listCodeLines(String text) {
+        return text.lines()
+                .filter(line -> !line.matches("\\s*#(?!!).*"))
+                .map(line -> line.replaceFirst("^#!", ""))
                 .toList();
     }
 
+    private static Stream<String> findWords(List<String> lines) {
+        return lines.stream()
+                .flatMap(ProgramDigester::splitWords)
+                .distinct()
+                .filter(
+                        word ->
+                                ProgramDigester.isVariable(word)
+                                        || word.startsWith("/")
+                                        || findPath(word).isPresent());
+    }
+
     private static List<String> listScriptWords(Path script, String text) {
-        List<String> lines =
-                text.lines()
-                        .filter(line -> !line.matches("\\s*#(?!!).*"))
-                        .map(line -> line.replaceFirst("^#!", ""))
-                        .toList();
+        List<String> lines = listCodeLines(text);
         boolean usesOwnLocation = OWN_LOCATION.matcher(text).find();
+        if (usesOwnLocation && PARENT_DIRECTORY.matcher(text).find()) {
+            lines =
+                    Stream.concat(lines.stream(), Stream.of(script.resolveSibling(".").toString()))
+                            .toList();
+        }
         String extension = getFileName(script).replaceFirst("^[^.]*", "");
         Set<String> siblingNames = new HashSet<>();
         lines.stream()
@@ -175,14 +260,7 @@ final class ProgramDependencies {
                                                 name + ".pm",
                                                 name.replaceFirst("\\..*", ""))));
         return Stream.concat(
-                        lines.stream()
-                                .flatMap(ProgramDigester::splitWords)
-                                .distinct()
-                                .filter(
-                                        word ->
-                                                ProgramDigester.isVariable(word)
-                                                        || word.startsWith("/")
-                                                        || findPath(word).isPresent()),
+                        findWords(lines),
                         listSiblings(script)
                                 .filter(sibling -> siblingNames.contains(getFileName(sibling)))
                                 .map(Path::toString))

@@ -1,9 +1,12 @@
 package io.spotline.execution.external;
 
 import io.spotline.protocol.ProgramVersions;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -42,7 +45,17 @@ public final class ProgramDigester {
     private static final Pattern VARIABLE_WORD =
             Pattern.compile("\\$(?!(_|PWD|OLDPWD|SHLVL|PATH|TMPDIR)$)[A-Za-z_]\\w*");
 
+    private static final Pattern ARITHMETIC = Pattern.compile("\\$\\(\\((.*?)\\)\\)");
+
     private ProgramDigester() {}
+
+    /**
+     * Returns what the scripts among the side files in {@code workingDirectory} name, as further
+     * arguments for {@link #digestPrograms}.
+     */
+    public static List<String> listSideScriptWords(Path workingDirectory) throws IOException {
+        return ProgramDependencies.listSideScriptWords(workingDirectory);
+    }
 
     /**
      * Returns the digest of each variable, absolute path and program among {@code arguments}'
@@ -73,11 +86,19 @@ public final class ProgramDigester {
     /** Returns each variable as {@code $NAME}. */
     static Stream<String> splitWords(String argument) {
         String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
+        // In arithmetic, a variable needs no dollar sign.
+        String withDollarSigns =
+                ARITHMETIC
+                        .matcher(argument)
+                        .replaceAll(
+                                match ->
+                                        Matcher.quoteReplacement(
+                                                match.group(1).replaceAll("\\w+", " \\$$0 ")));
         return Stream.concat(
                         Stream.concat(
                                 Stream.of(argument),
                                 VARIABLE_USE
-                                        .matcher(argument)
+                                        .matcher(withDollarSigns)
                                         .results()
                                         .map(match -> "$" + match.group(1))),
                         WORD_PATTERNS.stream()
@@ -88,6 +109,11 @@ public final class ProgramDigester {
                         word ->
                                 Stream.of(
                                         word,
-                                        word.replace("\\", "").replaceFirst("^[-@][^/]*/", "/")));
+                                        word.replace("\\", "").replaceFirst("^[-@][^/]*/", "/")))
+                .map(
+                        word ->
+                                word.startsWith("~/")
+                                        ? System.getenv("HOME") + word.substring(1)
+                                        : word);
     }
 }

@@ -49,6 +49,7 @@ public enum ReadKind {
             "java/(rmi/|util/prefs/|sql/Driver(Manager\\.getConnection|\\.connect))",
             "javax/(naming/|tools/|sql/DataSource\\.|net/[\\w/]*SocketFactory\\.createSocket)",
             "(javax/xml/(parsers/\\w+\\.parse|transform/stream/StreamSource\\.<init>)|org/xml/sax/(XMLReader\\.parse|InputSource\\.<init>))\\(Ljava/lang/String;",
+            "(javax|org)/xml/[\\w/]*Source\\.setSystemId",
             "[^.]*\\.define(Hidden)?Class"),
     NONE("");
 

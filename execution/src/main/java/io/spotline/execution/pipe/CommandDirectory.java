@@ -32,6 +32,7 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles.@Nullable Links sideFiles;
+    private final List<String> sideScriptWords;
     private Map<String, Long> programDigests = Map.of();
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
@@ -52,6 +53,10 @@ final class CommandDirectory implements Closeable {
                                 .linkFiles(
                                         workingDirectory,
                                         Files.createDirectory(root.resolve("links")));
+        sideScriptWords =
+                sideFiles == null
+                        ? List.of()
+                        : ProgramDigester.listSideScriptWords(workingDirectory);
     }
 
     Path getWorkingDirectory() {
@@ -68,7 +73,9 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        programDigests = ProgramDigester.digestPrograms(arguments);
+        programDigests =
+                ProgramDigester.digestPrograms(
+                        Stream.concat(arguments.stream(), sideScriptWords.stream()).toList());
         recordDigests(programDigests);
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         context.task().startSignalSentinel();

@@ -78,6 +78,23 @@ class ProgramDigesterTest {
                 Files.writeString(directory.resolve("chr2"), "1"));
     }
 
+    @Test
+    void coversAnIndexThatIsNamedByItsPrefix() throws IOException {
+        checkEditIsCovered(
+                directory.resolve("hg38"), Files.writeString(directory.resolve("hg38.bwt"), "1"));
+    }
+
+    @Test
+    void listsTheWordsOfSideScripts() throws IOException {
+        Files.writeString(
+                directory.resolve("run"), "#!/bin/sh\ncat /data/panel.txt ~/sites.txt $DEPTH");
+        Files.writeString(directory.resolve("notes.txt"), "sort");
+
+        assertThat(ProgramDigester.listSideScriptWords(directory))
+                .contains("cat", "/data/panel.txt", System.getenv("HOME") + "/sites.txt", "$DEPTH")
+                .doesNotContain("sort");
+    }
+
     private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {
         Map<String, Long> digests = ProgramDigester.digestPrograms(List.of(namedFile.toString()));
         assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
@@ -104,6 +121,7 @@ class ProgramDigesterTest {
     @ValueSource(
             strings = {
                 "echo $DEPTH",
+                "echo $((2 * DEPTH))",
                 "echo ${DEPTH:-1}",
                 "os.environ['DEPTH']",
                 "os.environ.get('DEPTH')",

@@ -78,6 +78,8 @@ class ExternalReadsTest {
                 "Files.readString(Path.of(FILE)) + Files.writeString(Path.of(FILE), \"20\")",
                 "new ProcessBuilder(\"true\").start().waitFor()",
                 "System.getenv().size()",
+                "new File(FILE) {}.length()",
+                "{ new org.xml.sax.InputSource().setSystemId(FILE); return 0; }",
                 "Optional.of(\"PATH\").map(System::getenv)",
                 "System.class.getMethod(\"getenv\", String.class).invoke(null, \"PATH\")",
                 "{ try (var input = new File(FILE).toURI().toURL().openStream()) { return input.read(); } }"
