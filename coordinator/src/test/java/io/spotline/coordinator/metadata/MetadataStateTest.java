@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataStateTest {
     private final MetadataState state = new MetadataState();
@@ -272,6 +273,17 @@ class MetadataStateTest {
                             layout.getJarUri(1, "a".repeat(64)),
                             layout.getJarUri(10, "a".repeat(64)));
         }
+    }
+
+    @Test
+    @ExpectedToFail("A client may submit an uploaded jar again without another upload.")
+    void releasesTheJarOfTheOnlyJobAtItsEnd() {
+        submitJob(1, "", "s3://b/out");
+        long jobGeneration = state.getJarGeneration();
+
+        endJob(1, JobStates.CANCELLED);
+
+        assertThat(state.findOldestJarGeneration()).isGreaterThan(jobGeneration);
     }
 
     @Test
