@@ -23,6 +23,7 @@ import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.coordinator.submission.SubmissionPlanner;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.ConnectionCounts;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.ControlServer;
@@ -280,8 +281,12 @@ public final class Coordinator implements AutoCloseable {
         }
 
         @Override
-        public int countConnectedWorkers() {
-            return workerEndpoint.countConnectedWorkers();
+        public ConnectionCounts countConnections() {
+            return ConnectionCounts.newBuilder()
+                    .setWorkerCount(workerEndpoint.countConnectedWorkers())
+                    .setIsInMinority(
+                            supervisor.findMember().filter(RaftMember::isInMinority).isPresent())
+                    .build();
         }
 
         @Override

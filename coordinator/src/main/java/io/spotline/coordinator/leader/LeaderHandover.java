@@ -30,7 +30,9 @@ public final class LeaderHandover {
     interface LeaderTerm {
         void sleep(Duration duration) throws InterruptedException;
 
-        /** Returns a follower that reaches the store, and has what this member lacks. */
+        /**
+         * Returns a follower that reaches the store and a majority, and has what this member lacks.
+         */
         Optional<String> findSuccessorId();
 
         void transferLeadership(String successorId) throws IOException;
@@ -109,7 +111,12 @@ public final class LeaderHandover {
         }
 
         private boolean isSuccessor(CoordinatorAddress address) {
-            if (needsWorkers.test(() -> peerClient.countConnectedWorkers(address))) {
+            return hasBetterAccess(address)
+                    && !peerClient.countConnections(address).getIsInMinority();
+        }
+
+        private boolean hasBetterAccess(CoordinatorAddress address) {
+            if (needsWorkers.test(() -> peerClient.countConnections(address).getWorkerCount())) {
                 return peerClient.canReachStore(address);
             }
             // An outage of the store itself can end during the request.

@@ -1,12 +1,7 @@
 package io.spotline.coordinator.replication;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -24,17 +19,11 @@ final class EarlyElection {
     private static final Logger LOG = LoggerFactory.getLogger(EarlyElection.class);
 
     private final RaftServer.Division division;
+    private final VoterMonitor voters;
 
-    EarlyElection(RaftServer.Division division) {
+    EarlyElection(RaftServer.Division division, VoterMonitor voters) {
+        this.voters = voters;
         this.division = division;
-    }
-
-    /** Opens the connections over which this follower would ask for votes. */
-    void connectVoters() {
-        RaftPeerId leaderId = division.getInfo().getLeaderId();
-        if (leaderId != null && division.getInfo().isFollower()) {
-            listOtherVoters(leaderId).forEach(this::fetchLastEntry);
-        }
     }
 
     /** Does nothing unless this member follows the leader at {@code raftEndpoint}. */
@@ -47,8 +36,8 @@ final class EarlyElection {
             return;
         }
         int voteCount = 1;
-        for (RaftPeerId voterId : listOtherVoters(leader.getId())) {
-            Optional<TermIndex> voterEntry = fetchLastEntry(voterId);
+        for (RaftPeerId voterId : voters.listOtherVoters(leader.getId())) {
+            Optional<TermIndex> voterEntry = voters.fetchLastEntry(voterId);
             if (voterEntry.isPresent()) {
                 int order = voterEntry.get().compareTo(getLastEntry());
                 if (order > 0
@@ -69,52 +58,14 @@ final class EarlyElection {
                     .startLeaderElection(
                             StartLeaderElectionRequestProto.newBuilder()
                                     .setServerRequest(
-                                            createHeader(leader.getId(), division.getId()))
+                                            voters.createHeader(leader.getId(), division.getId()))
                                     .setLeaderLastEntry(getLastEntry().toProto())
                                     .build());
-        }
-    }
-
-    private List<RaftPeerId> listOtherVoters(RaftPeerId leaderId) {
-        return division.getRaftConf().getCurrentPeers().stream()
-                .map(RaftPeer::getId)
-                .filter(id -> !id.equals(leaderId) && !id.equals(division.getId()))
-                .toList();
-    }
-
-    /** A pre-vote for an empty log changes nothing, and its refusal has the voter's last entry. */
-    private Optional<TermIndex> fetchLastEntry(RaftPeerId voterId) {
-        try {
-            RequestVoteReplyProto reply =
-                    division.getRaftServer()
-                            .getServerRpc()
-                            .requestVote(
-                                    RequestVoteRequestProto.newBuilder()
-                                            .setServerRequest(
-                                                    createHeader(division.getId(), voterId))
-                                            .setPreVote(true)
-                                            .setCandidateTerm(division.getInfo().getCurrentTerm())
-                                            .setCandidateLastEntry(
-                                                    TermIndex.INITIAL_VALUE.toProto())
-                                            .build());
-            return Optional.of(TermIndex.valueOf(reply.getLastEntry()));
-        } catch (IOException | RuntimeException e) {
-            LOG.debug("voter {} did not answer", voterId, e);
-            return Optional.empty();
         }
     }
 
     private TermIndex getLastEntry() {
         TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
         return entry != null ? entry : division.getStateMachine().getLastAppliedTermIndex();
-    }
-
-    private RaftRpcRequestProto.Builder createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
-        return RaftRpcRequestProto.newBuilder()
-                .setRequestorId(senderId.toByteString())
-                .setReplyId(receiverId.toByteString())
-                .setRaftGroupId(
-                        RaftGroupIdProto.newBuilder()
-                                .setId(division.getMemberId().getGroupId().toByteString()));
     }
 }

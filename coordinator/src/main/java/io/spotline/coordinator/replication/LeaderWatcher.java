@@ -64,7 +64,7 @@ public final class LeaderWatcher {
     private void keepVotersConnected(Transport transport) {
         try {
             while (!transport.getEventLoops().isShuttingDown()) {
-                findElection().ifPresent(EarlyElection::connectVoters);
+                memberSupplier.get().ifPresent(RaftMember::checkVoters);
                 Thread.sleep(VOTER_CONNECTION_INTERVAL);
             }
         } catch (InterruptedException e) {

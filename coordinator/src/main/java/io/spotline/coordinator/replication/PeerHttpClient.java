@@ -62,8 +62,8 @@ public final class PeerHttpClient implements AutoCloseable {
                 .isPresent();
     }
 
-    /** Returns 0 if the coordinator at {@code address} gives no valid reply. */
-    public int countConnectedWorkers(CoordinatorAddress address) {
+    /** Returns the default values if the coordinator at {@code address} gives no valid reply. */
+    public ConnectionCounts countConnections(CoordinatorAddress address) {
         HttpResponse<byte[]> reply =
                 sendRequest(
                                 createRequest(address, "/v1/connections")
@@ -80,7 +80,7 @@ public final class PeerHttpClient implements AutoCloseable {
                 LOG.debug("invalid reply from {}", reply.uri(), e);
             }
         }
-        return counts.getWorkerCount();
+        return counts.build();
     }
 
     private HttpRequest.Builder createRequest(CoordinatorAddress address, String path) {

@@ -48,6 +48,7 @@ public final class RaftMember implements AutoCloseable {
     private final MetadataStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final VoterMonitor voterMonitor;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
     private final Lock commitLock = new ReentrantLock(true);
@@ -100,6 +101,7 @@ public final class RaftMember implements AutoCloseable {
                             .formatted(settings.address().getRaftEndpoint(), storageDirectory, e),
                     e);
         }
+        voterMonitor = new VoterMonitor(division);
         Thread.ofPlatform()
                 .daemon()
                 .name("raft-progress")
@@ -216,7 +218,20 @@ public final class RaftMember implements AutoCloseable {
     }
 
     EarlyElection createEarlyElection() {
-        return new EarlyElection(division);
+        return new EarlyElection(division, voterMonitor);
+    }
+
+    void checkVoters() {
+        try {
+            voterMonitor.checkVoters();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot check the connections to the voters: {}", e.toString());
+        }
+    }
+
+    /** Returns whether this member reached too few voters for an election at its last probe. */
+    public boolean isInMinority() {
+        return voterMonitor.isInMinority();
     }
 
     boolean isVoter() {

@@ -219,10 +219,7 @@ final class ApiRoutes {
                 "Returns the number of workers that are connected to this coordinator.",
                 null,
                 ConnectionCounts.getDescriptor(),
-                _ ->
-                        ConnectionCounts.newBuilder()
-                                .setWorkerCount(coordinator.countConnectedWorkers())
-                                .build());
+                _ -> coordinator.countConnections());
         addJsonRoute(
                 "GET /health",
                 "Returns this coordinator's role, with status 503 unless it is leader or follower.",

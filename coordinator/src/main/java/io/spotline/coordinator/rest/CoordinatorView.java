@@ -3,6 +3,7 @@ package io.spotline.coordinator.rest;
 import io.spotline.coordinator.leader.LeaderService;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
+import io.spotline.protocol.message.ConnectionCounts;
 import io.spotline.protocol.message.CoordinatorStatus;
 import java.io.IOException;
 import java.util.Optional;
@@ -17,7 +18,7 @@ public interface CoordinatorView {
 
     CoordinatorStatus getStatus();
 
-    int countConnectedWorkers();
+    ConnectionCounts countConnections();
 
     /** Returns {@code status} with the coordinators' releases and the refused processes. */
     ClusterStatus addReleases(ClusterStatus status);
