@@ -29,25 +29,18 @@ final class IntegerRowFactory<T> {
             return null;
         }
         MethodHandles.Lookup lookup = MethodHandles.lookup();
-        MethodHandle createRecord =
-                MethodHandles.dropArguments(
-                        lookup.unreflectConstructor(constructor),
-                        components.length,
-                        long[].class,
-                        int[].class);
-        for (int index = components.length - 1; index >= 0; index--) {
+        MethodHandle[] readers = new MethodHandle[components.length];
+        for (int index = 0; index < components.length; index++) {
             Class<?> type = components[index].getType();
             MethodHandle getValue =
                     lookup.findStatic(
                             IntegerRowFactory.class,
                             type == long.class ? "getLong" : "getInt",
                             methodType(type, int.class, long[].class, int[].class));
-            createRecord =
-                    MethodHandles.foldArguments(
-                            createRecord, index, MethodHandles.insertArguments(getValue, 0, index));
+            readers[index] = MethodHandles.insertArguments(getValue, 0, index);
         }
         return new IntegerRowFactory<>(
-                createRecord.asType(createRecord.type().changeReturnType(Object.class)));
+                RecordHandles.composeConstructor(constructor, readers, long[].class, int[].class));
     }
 
     /**

@@ -55,16 +55,9 @@ final class RowParser<T> {
             Constructor<T> constructor = type.getDeclaredConstructor(componentTypes);
             constructor.setAccessible(true);
             this.integerRows = IntegerRowFactory.createFactory(constructor);
-            MethodHandle createRecord =
-                    MethodHandles.dropArguments(
-                            MethodHandles.lookup().unreflectConstructor(constructor),
-                            components.length,
-                            Fields.class,
-                            int[].class);
-            for (int index = components.length - 1; index >= 0; index--) {
-                createRecord = MethodHandles.foldArguments(createRecord, index, parsers[index]);
-            }
-            this.parseRow = createRecord.asType(createRecord.type().changeReturnType(Object.class));
+            this.parseRow =
+                    RecordHandles.composeConstructor(
+                            constructor, parsers, Fields.class, int[].class);
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot construct " + type.getName(), exception);
         }

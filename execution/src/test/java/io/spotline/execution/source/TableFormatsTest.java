@@ -1,6 +1,7 @@
 package io.spotline.execution.source;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,17 +10,24 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TsvOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +67,39 @@ class TableFormatsTest {
                                 'é',
                                 DayOfWeek.MONDAY,
                                 new byte[] {'A', 'C', 'G', 'T'}));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"int, 253", "int, 252", "String, 253", "long, 127", "double, 127", "int, 1"})
+    void parsesTheWidestRecords(String typeName, int componentCount, @TempDir Path directory)
+            throws Exception {
+        String components =
+                IntStream.range(1, componentCount)
+                        .mapToObj(index -> ", " + typeName + " c" + index)
+                        .collect(joining());
+        Path source =
+                Files.writeString(
+                        directory.resolve("Row.java"), "record Row(int c0" + components + ") {}");
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
+                .isZero();
+        String line =
+                IntStream.range(0, componentCount)
+                        .mapToObj(Integer::toString)
+                        .collect(joining("\t", "", "\n"));
+        List<String> expectedFields =
+                IntStream.range(0, componentCount)
+                        .mapToObj(index -> "c" + index + "=" + index)
+                        .toList();
+
+        try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+            var format =
+                    new TsvFormat<>(
+                            loader.loadClass("Row").asSubclass(Record.class), TsvOptions.DEFAULT);
+
+            assertThat(new InMemoryObject(line.repeat(3)).readRecords(format))
+                    .hasSize(3)
+                    .allSatisfy(row -> assertThat(row.toString()).contains(expectedFields));
+        }
     }
 
     @Property(tries = 20)
