@@ -4,8 +4,10 @@
 - Symptom: `cp -al` during a job failed it with "was modified or deleted", once the glob exceeded 256 MiB. So did a link to a large named file of a job.
 - Cause: Only a file with a digest survives a new change time; see [local-input-edit-after-link-change.md](local-input-edit-after-link-change.md).
   The CRC-32C of a named file was not used as one, and neither was the manifest behind a symbolic link.
-- Fix: Both are used now. For any other large file, the error names the cause and the remedy.
-- Not fixed: Without a digest from before the change, a new link cannot be told from a new link together with an edit that restores the
-  modification time. Accepting it would bring back a wrong answer, and hashing all input would make the submission read it.
-- Cost: None.
-- Test: `LocalInputsTest.readsALargePartOfAnOutputAfterItsCleanup`; `readsALargeInputAfterAHardLink` is expected to fail
+- Fix: Both are used now. The leader hashes all other local inputs in the background, and stores the digests with the job's checkpoints (`InputDigests`).
+  A task that finds another change time compares the file with that digest, and continues at its offset.
+- Still open: A change before the leader has hashed the file fails the job, with the remedy. A link alone, and a link with an edit that restores the
+  modification time, leave equal metadata, so only bytes read before the change can distinguish them. Closing that interval requires the submission
+  to read all input, which for a large one exceeds the clients' timeouts.
+- Cost: One thread of the leader reads those inputs once. After a change, each worker that reads the file hashes all of it.
+- Test: `LargeLocalInputIT`, `LocalInputsTest.readsALargePartOfAnOutputAfterItsCleanup`; `readsALargeInputAfterAHardLink` is expected to fail

@@ -35,6 +35,7 @@ final class LocalInputs {
 
     private static final String SEPARATOR = "/";
     private static final int MAX_VERIFIED_VERSION_COUNT = 100_000;
+    private static final int PART_COUNT_WITHOUT_DIGEST = 3;
     private static final int CRC_DIGIT_COUNT = 8;
     private static final int BUFFER_BYTES = 1 << 16;
     // Pairs of a pinned and a later ETag with equal content, so that a process hashes a file once.
@@ -62,10 +63,16 @@ final class LocalInputs {
         } else {
             digest = findManifestDigest(file.toRealPath());
         }
-        return digest == null
-                ? version
-                : new ObjectInfo(
-                        version.uri(), version.length(), version.etag() + SEPARATOR + digest);
+        return digest == null ? version : addDigest(version, digest);
+    }
+
+    static ObjectInfo addDigest(ObjectInfo version, String digest) {
+        return new ObjectInfo(version.uri(), version.length(), version.etag() + SEPARATOR + digest);
+    }
+
+    /** Returns whether the ETag of {@code pinned} ends with its change time. */
+    static boolean lacksDigest(ObjectInfo pinned) {
+        return pinned.etag().split(SEPARATOR, -1).length == PART_COUNT_WITHOUT_DIGEST;
     }
 
     /**

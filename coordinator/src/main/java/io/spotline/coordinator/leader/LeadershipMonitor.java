@@ -72,6 +72,7 @@ public final class LeadershipMonitor {
                         });
         try {
             leader.start();
+            leader.startTask(() -> InputHasher.runHashing(leader.getState(), context));
             service = new LeaderService(leader, context);
             while (!isStopRequested
                     && failure.get() == null

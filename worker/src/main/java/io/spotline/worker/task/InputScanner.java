@@ -154,6 +154,7 @@ final class InputScanner implements AttemptDivider.Host {
                         services.store(),
                         services.fetchContext().memory(),
                         job.getSourceReads(),
+                        job.getDefinition().getCheckpointUri(),
                         spec.getSplitsList(),
                         /* maxPrefetchBytes= */ 0);
         AttemptEnvironment environment =

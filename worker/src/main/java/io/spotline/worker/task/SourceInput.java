@@ -3,7 +3,10 @@ package io.spotline.worker.task;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.storage.InputDigests;
+import io.spotline.storage.ObjectChangedException;
 import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
 import io.spotline.worker.shuffle.MemoryPool;
 import java.io.EOFException;
@@ -30,6 +33,7 @@ final class SourceInput {
     private final StoreClient store;
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
+    private final String checkpointUri;
     private final List<Prefetch> prefetches = new ArrayList<>();
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
@@ -46,11 +50,13 @@ final class SourceInput {
             StoreClient store,
             MemoryPool memory,
             SourceReadCounter readCounter,
+            String checkpointUri,
             List<InputSplit> splits,
             long maxPrefetchBytes) {
         this.store = store;
         this.memory = memory;
         this.readCounter = readCounter;
+        this.checkpointUri = checkpointUri;
         long availableBytes = maxPrefetchBytes;
         for (InputSplit split : splits) {
             long startOffset = Math.max(0, split.getStartOffset() - MARGIN_BYTES);
@@ -157,10 +163,11 @@ final class SourceInput {
 
     /** Serves the prefetched prefix, and opens the object only if the task reads beyond it. */
     private final class SourceStream extends InputStream {
-        private final ObjectInfo object;
         private final long startOffset;
         private final MemorySegment prefix;
+        private ObjectInfo object;
         private long prefixOffset;
+        private long remainderBytes;
         private @Nullable InputStream remainder;
         private boolean isClosed;
 
@@ -195,13 +202,7 @@ final class SourceInput {
             long startNanos = System.nanoTime();
             try {
                 int byteCount =
-                        store.readPinned(
-                                objects -> {
-                                    if (remainder == null) {
-                                        remainder = objects.openObject(object, remainderOffset);
-                                    }
-                                    return remainder.read(target, offset, length);
-                                });
+                        store.readPinned(objects -> readRemainder(objects, target, offset, length));
                 recordWait(startNanos);
                 readCounter.addBytes(byteCount);
                 return byteCount;
@@ -210,6 +211,31 @@ final class SourceInput {
                     failure = e;
                 }
                 throw e;
+            }
+        }
+
+        private int readRemainder(ObjectStore objects, byte[] target, int offset, int length)
+                throws IOException {
+            try {
+                if (remainder == null) {
+                    remainder =
+                            objects.openObject(
+                                    object, startOffset + prefix.byteSize() + remainderBytes);
+                }
+                int byteCount = remainder.read(target, offset, length);
+                remainderBytes += Math.max(byteCount, 0);
+                return byteCount;
+            } catch (ObjectChangedException e) {
+                // A digest distinguishes an edit of a local file from chmod or a hard link.
+                object =
+                        new InputDigests(objects, checkpointUri)
+                                .findDigestedInput(object)
+                                .orElseThrow(() -> e);
+                if (remainder != null) {
+                    remainder.close();
+                    remainder = null;
+                }
+                return readRemainder(objects, target, offset, length);
             }
         }
 

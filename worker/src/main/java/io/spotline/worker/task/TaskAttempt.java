@@ -123,6 +123,7 @@ final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.Listene
                         services.store(),
                         memory,
                         job.getSourceReads(),
+                        job.getDefinition().getCheckpointUri(),
                         spec.getSplitsList(),
                         maxPrefetchBytes);
         pieces =

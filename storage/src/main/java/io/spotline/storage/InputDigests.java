@@ -1,0 +1,65 @@
+package io.spotline.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The digests of a job's local inputs that its submission has not hashed; see {@link LocalInputs}.
+ * The leader stores them under {@code checkpointUri} while the job runs.
+ */
+public record InputDigests(ObjectStore store, String checkpointUri) {
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    public static boolean lacksDigest(ObjectInfo input) {
+        return !StorageUris.isS3Uri(input.uri()) && LocalInputs.lacksDigest(input);
+    }
+
+    /**
+     * Hashes the pinned version {@code input}, unless its digest is stored or {@code isNeeded}
+     * becomes false.
+     */
+    public void storeDigest(ObjectInfo input, BooleanSupplier isNeeded) throws IOException {
+        if (store.findObject(getDigestUri(input)).isPresent()) {
+            return;
+        }
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (InputStream content = store.openObject(input, 0)) {
+            for (int byteCount; (byteCount = content.read(buffer)) >= 0; ) {
+                if (!isNeeded.getAsBoolean()) {
+                    return;
+                }
+                hash.putBytes(buffer, 0, byteCount);
+            }
+        }
+        store.putBytes(
+                getDigestUri(input), HexFormat.of().toHexDigits(hash.getAsLong()).getBytes(UTF_8));
+    }
+
+    /** Returns {@code input} with its stored digest, by which it survives a new change time. */
+    public Optional<ObjectInfo> findDigestedInput(ObjectInfo input) throws IOException {
+        if (!lacksDigest(input)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(
+                    LocalInputs.addDigest(
+                            input, new String(store.readBytes(getDigestUri(input)), UTF_8)));
+        } catch (ObjectNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    private String getDigestUri(ObjectInfo input) {
+        long versionHash = Hashing.xxh3_64().hashCharsToLong(input.uri() + '\0' + input.etag());
+        return StorageUris.joinUri(
+                checkpointUri, "input-digests/" + HexFormat.of().toHexDigits(versionHash));
+    }
+}
