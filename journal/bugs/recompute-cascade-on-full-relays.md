@@ -46,3 +46,5 @@ The same command at commit f99ff7c1, with ten new seeds. All nights complete. On
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Disk, GB | 200 | 200 | 200 | 220 | 240 | 250 | 280 | 300 | 330 | 360 | 400 |
 | Seconds | 15,739 | 10,333 | 12,935 | 9,906 | 10,319 | 10,123 | 10,092 | 10,430 | 9,718 | 10,361 | 10,096 |
+
+At commit d18d330c, seed 3 ends after 13,086 s, and seed 32 A after 12,977 s.
