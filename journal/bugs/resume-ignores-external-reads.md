@@ -12,6 +12,8 @@ function read, or of a module, tool or shared library behind a command, unless a
   indexes. A directory, or a file that changes during the command, makes the stage run again.
 - **Second fix:** An independent tester (a model) found misses: scripts among the side files, an index named by its prefix, `~/`, shell arithmetic, a sourced
   file on the `PATH`, a script's parent directory, a subclass of `File` and `setSystemId`. Each is now recorded, or reruns the stage.
+- **Third fix:** That tester also found that a script's huge file was read in full, and that a secret with a slash was stored as an absent path. A dependency
+  of over 256 MiB counts by size and change time, and an absent path only under an existing top-level directory.
 - **Options:** Rerunning each stage that *can* read would include every use of a library, since nearly all have such code.
 - **Cost:** Each worker's JVM reads a recorded file once in full, and runs `ldd` once per program. The promise checker's jobs now only write their log and triggers.
   The nightly pipeline and the sequencing example reuse every stage ahead of their outputs, as before.

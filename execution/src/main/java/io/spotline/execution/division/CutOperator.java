@@ -10,6 +10,11 @@ import java.util.function.UnaryOperator;
  * an equivalent copy passes unchanged, and {@link PieceCodec} refuses it.
  */
 public final class CutOperator<T> extends Operator<T> {
+    /**
+     * A job of an earlier release keeps its bytes, so only the records of its pieces are copies.
+     */
+    public static final int MIN_PLAN_VERSION = 4;
+
     private final UnaryOperator<T> copier;
     private final Operator<T> output;
 

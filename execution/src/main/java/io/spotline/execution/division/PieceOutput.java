@@ -50,7 +50,6 @@ public final class PieceOutput<T> extends Operator<T> {
         int startOffset = buffer.getPosition();
         try {
             codec.encode(buffer, record);
-            ByteWriter.checkRecordSize(buffer.getPosition() - startOffset);
         } catch (RuntimeException cause) {
             // An undivided run never stores these records, so they need not be encodable.
             throw task.recordIndivisibility(cause.toString());

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * value, a program's shared libraries, a script's text and modules, and a data file's indexes.
  */
 final class ProgramDependencies {
+    /** A larger file that a word only leads to counts by its size and change time. */
+    private static final long MAX_DEPENDENCY_BYTES = 256 << 20;
+
     private static final int MAX_SCRIPT_BYTES = 1 << 20;
     private static final Pattern SCRIPT_NAME =
             Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|js|awk)");
@@ -101,8 +104,13 @@ final class ProgramDependencies {
             isProven = false;
             return;
         }
-        hash.putLong(FileDigests.digestFile(path));
         try {
+            if (visitedWords.size() > 1 && Files.size(path) > MAX_DEPENDENCY_BYTES) {
+                hash.putLong(Files.size(path))
+                        .putString(Files.getAttribute(path, "unix:ctime").toString());
+            } else {
+                hash.putLong(FileDigests.digestFile(path));
+            }
             if (Files.isReadable(path)) {
                 listWords(path).forEach(this::addWord);
             }

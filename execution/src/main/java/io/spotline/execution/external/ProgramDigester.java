@@ -1,6 +1,7 @@
 package io.spotline.execution.external;
 
 import io.spotline.protocol.ProgramVersions;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,8 +76,16 @@ public final class ProgramDigester {
                         entry ->
                                 entry.getValue() == 0
                                         && !entry.getKey().equals(ProgramVersions.UNPROVEN_NAME)
-                                        && !ABSOLUTE_PATH.matcher(entry.getKey()).matches());
+                                        && !isUnderExistingDirectory(entry.getKey()));
         return digests;
+    }
+
+    /** Any other word that starts with a slash can be a secret, which must not be stored. */
+    private static boolean isUnderExistingDirectory(String word) {
+        int slashIndex = word.indexOf('/', 2);
+        return ABSOLUTE_PATH.matcher(word).matches()
+                && slashIndex > 0
+                && new File(word.substring(0, slashIndex)).isDirectory();
     }
 
     static boolean isVariable(String word) {

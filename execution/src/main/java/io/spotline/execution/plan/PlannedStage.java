@@ -97,11 +97,15 @@ record PlannedStage(
         TaskContext task = chain.task;
         Class<Object> cutType = (Class<Object>) plan.cutType();
         boolean isHead = Positions.isHead(task.getTask());
+        boolean copiesAllRecords = task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION;
         if (range == null || isHead) {
             chain.addOutput();
             chain.addOperators(plan.cutIndex(), operators.size());
-            chain.addLink(
-                    chain.currentName, new CutOperator<>(cutType, chain.links.getFirst().operator));
+            if (copiesAllRecords) {
+                chain.addLink(
+                        chain.currentName,
+                        new CutOperator<>(cutType, chain.links.getFirst().operator));
+            }
         } else {
             chain.addLink(output.name(), new PieceOutput<>(task, range, cutType));
         }
@@ -116,11 +120,12 @@ record PlannedStage(
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();
             chain.links.getLast().operator.releaseMemory();
+            Operator<Object> consumer = chain.links.getFirst().operator;
             StageReaders.readSegments(
                     task.openPieces(task.awaitPieces(range)),
                     new PieceCodec<>(cutType),
                     null,
-                    chain.links.getFirst().operator);
+                    copiesAllRecords ? consumer : new CutOperator<>(cutType, consumer));
         }
     }
 

@@ -207,6 +207,15 @@ class PieceCodecTest {
                 .containsOnly("CopyOnWriteArrayList");
     }
 
+    @Test
+    void sharesALargeArrayAndRefusesItsDivision() throws Exception {
+        byte[] contig = new byte[2 << 20];
+        Job job = createJob(byte[].class, _ -> contig, row -> "" + List.of(contig).contains(row));
+
+        assertThat(runUndivided(job)).containsOnly("true");
+        assertIndivisible(job, "does not copy");
+    }
+
     private static void assertEqualOutput(Job job) throws Exception {
         assertThat(runDivided(job)).hasSize(ROW_COUNT).isEqualTo(runUndivided(job));
     }

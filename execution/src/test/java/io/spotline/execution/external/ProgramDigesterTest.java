@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.ProgramVersions;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -93,6 +94,23 @@ class ProgramDigesterTest {
         assertThat(ProgramDigester.listSideScriptWords(directory))
                 .contains("cat", "/data/panel.txt", System.getenv("HOME") + "/sites.txt", "$DEPTH")
                 .doesNotContain("sort");
+    }
+
+    @Test
+    void omitsASecretWithASlash() {
+        assertThat(
+                        ProgramDigester.digestPrograms(
+                                List.of("--key=abc/Zq8/x1", "/Zq8x1", directory + "/absent")))
+                .containsOnlyKeys(directory + "/absent");
+    }
+
+    @Test
+    void coversALargeIndexWithoutReadingIt() throws IOException {
+        Path index = directory.resolve("hg38.bwt");
+        try (RandomAccessFile file = new RandomAccessFile(index.toFile(), "rw")) {
+            file.setLength(1L << 40);
+        }
+        checkEditIsCovered(directory.resolve("hg38"), index);
     }
 
     private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {
