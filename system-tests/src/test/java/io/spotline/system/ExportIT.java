@@ -153,6 +153,18 @@ class ExportIT extends WorkerFaultFixture {
     }
 
     @Test
+    void refusesADestinationInTheClusterDirectories() throws Exception {
+        String storeUri = cluster.client.getClusterStatus().getStoreUri();
+
+        assertThat(
+                        launcher.runCommand("export", jobId, storeUri + "/jars/plain")
+                                .expectExitCode(3)
+                                .errors())
+                .contains("the cluster's own data");
+        launcher.checkCommand("export", jobId, storeUri + "/jars-plain");
+    }
+
+    @Test
     void refusesAJobInsideACommittedOutput() throws Exception {
         assertThat(submitJob(TestCluster.OUTPUT_URI + "/rows/nested").expectExitCode(3).errors())
                 .contains("holds the committed output");

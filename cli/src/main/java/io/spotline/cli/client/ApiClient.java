@@ -177,6 +177,11 @@ public final class ApiClient implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns empty unless a leader replies within {@link #OPTIONAL_REQUEST_TIMEOUT}. */
+    public Optional<String> findStoreUri() throws InterruptedException {
+        return tryRequest(this::getClusterStatus).map(ClusterStatus::getStoreUri);
+    }
+
     private static <T> Optional<T> tryRequest(Callable<T> call) throws InterruptedException {
         FutureTask<T> request = new FutureTask<>(call);
         Thread.startVirtualThread(request);

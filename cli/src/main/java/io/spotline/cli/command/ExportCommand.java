@@ -33,6 +33,7 @@ final class ExportCommand extends CommittedOutputCommand {
             throws IOException, InterruptedException {
         OutputExporter exporter = new OutputExporter(store, outputUri, manifest, destination);
         String directoryUri = destination.replaceFirst("/+$", "");
+        connection.checkOutsideClusterData(directoryUri);
         connection.checkNotReserved(directoryUri, MetadataState::areOverlapping);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             timer.scheduleWithFixedDelay(

@@ -4,6 +4,7 @@ import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.security.Credentials;
@@ -65,11 +66,8 @@ public final class ConnectionOptions {
             String destinationUri, BiPredicate<String, String> conflictsWithOutput)
             throws IOException, InterruptedException {
         List<JobReport> jobs;
-        try (ApiClient client = createClient()) {
-            jobs = client.findUnfinishedJobs();
-        } catch (IOException | IllegalArgumentException _) {
-            // The cluster is absent or stopped, or this user has only the store's credentials.
-            return;
+        try (ApiClient client = tryCreateClient()) {
+            jobs = client == null ? List.of() : client.findUnfinishedJobs();
         }
         for (JobReport job : jobs) {
             if (conflictsWithOutput.test(
@@ -80,6 +78,29 @@ public final class ConnectionOptions {
                         "destination=%s overlaps %s, the output of the unfinished job %s"
                                 .formatted(destinationUri, job.getOutputUri(), job.getJobId()));
             }
+        }
+    }
+
+    /** Like {@link #checkNotReserved}, for the cluster's own directories in its store. */
+    public void checkOutsideClusterData(String destinationUri)
+            throws IOException, InterruptedException {
+        try (ApiClient client = tryCreateClient()) {
+            String storeUri = client == null ? null : client.findStoreUri().orElse(null);
+            if (storeUri != null && new StoreLayout(storeUri).overlapsUri(destinationUri)) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "destination=%s overlaps the cluster's own data in %s"
+                                .formatted(destinationUri, storeUri));
+            }
+        }
+    }
+
+    private @Nullable ApiClient tryCreateClient() {
+        try {
+            return createClient();
+        } catch (IOException | IllegalArgumentException _) {
+            // The cluster is absent or stopped, or this user has only the store's credentials.
+            return null;
         }
     }
 
