@@ -10,10 +10,15 @@ and the leader accounts for every shard on every disk. The files in bugs/ give e
 | --- | --- | --- | --- |
 | 1cffa26d, which checks only the lengths of a job's own parts | 49.9, 49.3 and 50.8 s | 28.6, 41.5 and 37.4 s | 0.75 |
 | 0cec7141, which reads every part | 34.8, 32.4 and 45.1 s | 46.3, 44.4 and 47.4 s | 1.33 |
+| d2f56e0c, which also copies records at each cut and records external reads | 47.9, 33.8 and 28.6 s | 34.0, 36.6 and 35.0 s | 1.04 |
 
 The host was shared, and 0.3.0 itself varied from 32 to 51 s. In the first series, the runs waited 32 to 311 CPU-seconds for a core, so
 it is no evidence of a gain. In the second they waited 3 to 24 s, and the whole command used 4% more CPU time, within 0.3.0's range.
-Assume that a job of this size takes a third longer. Reading the output is the suspect, but its share was not measured.
+In the third, only the last pair had a quiet host (under 2 s of waiting). It took 22% longer, with equal compute time, and the whole command used 10% more CPU time.
+Assume that a job of this size takes up to a third longer.
+
+Reading the output was the suspect. But the third series' jobs completed 0.5 to 1 s after their last stage, against 0.2 to 0.4 s on 0.3.0.
+In the quiet pair, 3.7 s of the 6.4 s were that stage's time for output, whose cause was not examined.
 
 For the 300 GB of output in the simulator's default job, that read takes 4 minutes at 10 Gbit/s (computed), and a new leader repeats it.
 The simulated figures omit it. Verifying on the workers, or by the store's own checksums, was not tried.
