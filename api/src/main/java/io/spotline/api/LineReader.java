@@ -77,7 +77,9 @@ public final class LineReader implements Closeable {
      * recognized, and a leading U+FEFF is kept.
      */
     public static LineReader openVerbatim(FileSplit split) throws IOException {
-        return split.isFirst() ? new LineReader(split) : open(split);
+        LineReader reader = split.isFirst() ? new LineReader(split) : open(split);
+        reader.isFileStartChecked = true;
+        return reader;
     }
 
     /** Advances to the next line if it belongs to the split, and returns whether it did. */

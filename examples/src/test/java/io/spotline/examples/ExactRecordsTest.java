@@ -43,6 +43,9 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -472,7 +475,6 @@ class ExactRecordsTest {
                             createCells(pipeline, "\"a,b\"", "a\0")
                                     .writeTsv("cells", OutputOptions.DEFAULT, options);
                         });
-        writeManifest(output);
 
         assertThat(readRecords(pipeline -> pipeline.readText(output + "/lines/part-*")))
                 .containsExactly(lines);
@@ -491,6 +493,63 @@ class ExactRecordsTest {
                                                                 .toArray(String[]::new))
                                                 .map(String.class, Cell::text)))
                 .containsExactly("\"a,b\"", "a\0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(OutputOptions.Compression.class)
+    void readsEveryLineOfLocalParts(OutputOptions.Compression compression) throws Exception {
+        String[][] cases = {{"a", "", ""}, {""}, {"\uFEFFa"}, {"a\0"}, {"", "a"}};
+        OutputOptions options = OutputOptions.DEFAULT.withCompression(compression);
+        Path output = directory.resolve("shared");
+        for (int index = 0; index < cases.length; index++) {
+            String[] lines = cases[index];
+            String name = "lines" + index;
+            LocalRunner.runJob(
+                    pipeline -> createCells(pipeline, lines).writeText(name, Cell::text, options),
+                    Map.of(),
+                    output);
+        }
+
+        assertThat(readRecords(pipeline -> pipeline.readText(output + "/lines*/part-*")))
+                .containsExactlyElementsOf(Stream.of(cases).flatMap(Stream::of).toList());
+    }
+
+    @Test
+    void writesNoManifestForOrdinaryLocalParts() throws Exception {
+        Path output =
+                runJob(
+                        pipeline -> {
+                            createCells(pipeline, "a", "b").writeText("lines", Cell::text);
+                            createCells(pipeline).writeText("empty", Cell::text);
+                            createCells(pipeline, "a").writeParquet("table");
+                        });
+
+        assertThat(output.resolve("_manifest.json")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "\uFEFFtext"})
+    void readsAnEarlyNulBelowTheHeaderOfOwnTsv(String header) throws Exception {
+        OutputOptions options = OutputOptions.DEFAULT.withHeaderInEveryPart(header);
+        Path output = runJob(pipeline -> createCells(pipeline, "a\0").writeTsv("a", options));
+
+        assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
+    }
+
+    @Test
+    void refusesABinaryHeaderOfOwnTsvAndAnEarlyNulOfOtherTsv() throws Exception {
+        Path output = runJob(pipeline -> createCells(pipeline, "BAM\1").writeText("a", Cell::text));
+        String file = writeInput("a.tsv", "text\na\0\n");
+
+        assertThatThrownBy(() -> readCellsWithHeader(output + "/a/*"))
+                .hasMessageContaining("the file is BAM");
+        assertThatThrownBy(() -> readCellsWithHeader(file)).hasMessageContaining("NUL bytes");
+    }
+
+    private List<String> readCellsWithHeader(String glob) throws Exception {
+        return readRecords(
+                pipeline ->
+                        pipeline.readTsvWithHeader(glob, Cell.class).map(String.class, Cell::text));
     }
 
     @Test
@@ -667,25 +726,6 @@ class ExactRecordsTest {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             return new String(input.readAllBytes(), ISO_8859_1);
         }
-    }
-
-    /** Marks the result of {@link #runJob} as committed, as a cluster does. */
-    private static void writeManifest(Path output) throws IOException {
-        List<String> entries = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(output)) {
-            for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-                entries.add(
-                        "{\"path\": \"%1$s\", \"object\": \"%1$s\", \"length\": %2$d, \"xxh3\": \"%3$016x\"}"
-                                .formatted(output.relativize(file), Files.size(file), 0));
-            }
-        }
-        Files.writeString(
-                output.resolve("_manifest.json"),
-                """
-                {"format": "spotline-output", "version": 1, "jobId": "1", "commitId": "1",
-                 "outputs": ["cells", "lines"], "files": %s}
-                """
-                        .formatted(entries));
     }
 
     private String writeInput(String name, String content) throws IOException {

@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The manifest of runs without a cluster, which can share a directory. It lists only the outputs
- * that have {@link TsvValues}, and exists only if there is one.
+ * that need it to be read back, and exists only if there is one.
  */
 public final class LocalManifests {
     private static final String JOB_ID = "local";
@@ -19,49 +21,56 @@ public final class LocalManifests {
     private LocalManifests() {}
 
     /**
-     * Replaces the entry of {@code outputName}, or removes it if {@code values} is null.
+     * Replaces the entry of {@code outputName}, or removes it unless {@code isListed}.
      *
      * @throws OutputConflictException if an entry is needed, and a cluster has committed {@code
      *     directory}
      */
     public static synchronized void updateOutput(
-            ObjectStore store, Path directory, String outputName, @Nullable TsvValues values)
+            ObjectStore store,
+            Path directory,
+            String outputName,
+            boolean isListed,
+            @Nullable TsvValues values)
             throws IOException {
         String outputUri =
                 StorageUris.joinUri(StorageUris.formatFileUri(directory.toRealPath()), "");
         OutputManifest previous = OutputManifest.findManifest(store, outputUri).orElse(null);
         if (previous != null && !previous.jobId().equals(JOB_ID)) {
-            if (values == null) {
+            if (!isListed) {
                 return;
             }
             throw new OutputConflictException(
                     outputUri,
-                    "it holds the manifest of job %s, and the TSV output \"%s\" needs its own; use another outputDirectory"
+                    "it holds the manifest of job %s, and the output \"%s\" needs its own; use another outputDirectory"
                             .formatted(previous.jobId(), outputName));
         }
+        Set<String> outputNames = new TreeSet<>();
         Map<String, TsvValues> valuesByOutput = new TreeMap<>();
         List<OutputManifest.Entry> files = new ArrayList<>();
-        if (previous != null && previous.tsvValues() != null) {
-            valuesByOutput.putAll(previous.tsvValues());
-            valuesByOutput
-                    .keySet()
-                    .removeIf(
-                            name ->
-                                    name.equals(outputName)
-                                            || !Files.exists(directory.resolve(name)));
-            valuesByOutput
-                    .keySet()
-                    .forEach(name -> files.addAll(previous.selectOutputs(List.of(name)).files()));
+        if (previous != null) {
+            outputNames.addAll(previous.outputs());
+            outputNames.removeIf(
+                    name -> name.equals(outputName) || !Files.exists(directory.resolve(name)));
+            outputNames.forEach(
+                    name -> files.addAll(previous.selectOutputs(List.of(name)).files()));
+            if (previous.tsvValues() != null) {
+                valuesByOutput.putAll(previous.tsvValues());
+                valuesByOutput.keySet().retainAll(outputNames);
+            }
         }
-        if (values != null) {
-            valuesByOutput.put(outputName, values);
+        if (isListed) {
+            outputNames.add(outputName);
+            if (values != null) {
+                valuesByOutput.put(outputName, values);
+            }
             for (ObjectInfo file : store.listObjects(outputUri + outputName + "/")) {
                 String path = file.uri().substring(outputUri.length());
                 String digest = LocalInputs.computeDigest(directory.resolve(path));
                 files.add(new OutputManifest.Entry(path, path, file.length(), digest, null));
             }
         }
-        if (valuesByOutput.isEmpty()) {
+        if (outputNames.isEmpty()) {
             if (previous != null) {
                 Files.delete(directory.resolve(OutputLayout.MANIFEST_NAME));
             }
@@ -69,6 +78,8 @@ public final class LocalManifests {
         }
         store.putBytes(
                 OutputLayout.getManifestUri(outputUri),
-                OutputManifest.describeTsvOutputs(JOB_ID, valuesByOutput, files).encodeJson());
+                OutputManifest.describeOutputs(
+                                JOB_ID, List.copyOf(outputNames), valuesByOutput, files)
+                        .encodeJson());
     }
 }

@@ -85,10 +85,12 @@ public record OutputManifest(
     }
 
     /** Describes outputs that have no commit, so {@code jobId} is also the commit id. */
-    static OutputManifest describeTsvOutputs(
-            String jobId, Map<String, TsvValues> tsvValues, List<Entry> files) {
-        return new OutputManifest(
-                FORMAT, VERSION, jobId, jobId, List.copyOf(tsvValues.keySet()), tsvValues, files);
+    static OutputManifest describeOutputs(
+            String jobId,
+            List<String> outputs,
+            Map<String, TsvValues> tsvValues,
+            List<Entry> files) {
+        return new OutputManifest(FORMAT, VERSION, jobId, jobId, outputs, tsvValues, files);
     }
 
     /** Describes {@code commit}, with objects relative to {@code baseUri}. */

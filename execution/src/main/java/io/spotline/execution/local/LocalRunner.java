@@ -207,6 +207,10 @@ public final class LocalRunner {
                         store,
                         outputDirectory,
                         stage.getOutputName(),
+                        columns != null
+                                || (hasTextParts(stage)
+                                        && TextParts.needsManifest(
+                                                outputDirectory.resolve(stage.getOutputName()))),
                         columns == null
                                 ? null
                                 : new TsvValues(
@@ -214,6 +218,11 @@ public final class LocalRunner {
                                         columns.getNullColumnsList()));
             }
         }
+    }
+
+    private static boolean hasTextParts(Stage sink) {
+        return !sink.getFileSuffix().equals(FileLists.SUFFIX)
+                && !sink.getFileSuffix().endsWith(".parquet");
     }
 
     private void writeRejects(List<StageResult> results, String outputName) throws IOException {

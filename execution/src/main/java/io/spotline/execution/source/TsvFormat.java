@@ -1,5 +1,6 @@
 package io.spotline.execution.source;
 
+import io.spotline.api.BinarySignatures;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
@@ -8,6 +9,7 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TabFields;
 import io.spotline.api.TsvOptions;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,10 +55,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         boolean isDescribed = WrittenColumns.isDescribed(split);
-        try (LineReader lines =
-                (isDescribed || WrittenColumns.isCommittedPart(split)) && !hasHeader
-                        ? LineReader.openVerbatim(split)
-                        : LineReader.open(split)) {
+        try (LineReader lines = openLines(split)) {
             List<String> columnNames = parser.getComponentNames();
             int[] fieldIndexes = IntStream.range(0, columnNames.size()).toArray();
             if (hasHeader) {
@@ -76,7 +75,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
             boolean hasLiteralQuotes =
                     options.hasLiteralQuotes()
                             || isDescribed
-                            || (!hasHeader && written.isCommitted());
+                            || (!hasHeader && WrittenColumns.isCommitted(split));
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];
             while (true) {
@@ -112,6 +111,16 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 output.emit(record);
             }
         }
+    }
+
+    private LineReader openLines(FileSplit split) throws IOException {
+        // readHeader recognizes a binary file, so a file with a header need not be a part.
+        boolean isVerbatim =
+                hasHeader
+                        ? WrittenColumns.isCommitted(split)
+                        : WrittenColumns.isDescribed(split)
+                                || WrittenColumns.isCommittedPart(split);
+        return isVerbatim ? LineReader.openVerbatim(split) : LineReader.open(split);
     }
 
     /** Returns the number of fields, or 0 at the end of the split. */
@@ -165,8 +174,8 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 && content.chars().anyMatch(character -> ",;\"".indexOf(character) >= 0);
     }
 
-    private static List<String> readHeader(FileSplit split) throws IOException {
-        try (LineReader lines = LineReader.open(split.getWholeFile())) {
+    private List<String> readHeader(FileSplit split) throws IOException {
+        try (LineReader lines = openLines(split.getWholeFile())) {
             return readHeader(lines);
         }
     }
@@ -182,7 +191,11 @@ public final class TsvFormat<T> implements InputFormat<T> {
             }
             return List.of();
         }
-        List<String> names = List.of(lines.decodeLine().split("\t", -1));
+        BinarySignatures.rejectBinaryContent(
+                Arrays.copyOfRange(lines.getBuffer(), lines.getStart(), lines.getEnd()),
+                lines.getLength());
+        List<String> names =
+                List.of(lines.decodeLine().replaceFirst("^\uFEFF", "").split("\t", -1));
         if (names.stream().anyMatch(name -> name.contains("\r"))) {
             throw lines.createException("the header has a CR; end each line with LF or CRLF");
         }

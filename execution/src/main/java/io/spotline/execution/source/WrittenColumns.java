@@ -15,18 +15,16 @@ import java.util.Optional;
  * of the job that wrote it. Only a component of a text type receives such a value.
  */
 final class WrittenColumns {
-    private final InputSplit object;
     private final BitSet emptyValueFields = new BitSet();
     private final BitSet periodValueFields = new BitSet();
     private final BitSet ambiguousFields = new BitSet();
 
     /** Component {@code i} of {@code type} is read from field {@code fieldIndexes[i]}. */
     WrittenColumns(FileSplit split, Class<?> type, int[] fieldIndexes, TsvOptions options) {
-        object = getObject(split);
         if (!isDescribed(split)) {
             return;
         }
-        TsvColumns columns = object.getTsvColumns();
+        TsvColumns columns = getObject(split).getTsvColumns();
         RecordComponent[] components = type.getRecordComponents();
         for (int index = 0; index < components.length; index++) {
             Class<?> componentType = components[index].getType();
@@ -49,8 +47,8 @@ final class WrittenColumns {
                 : InputSplit.getDefaultInstance();
     }
 
-    boolean isCommitted() {
-        return object.getIsCommitted();
+    static boolean isCommitted(FileSplit split) {
+        return getObject(split).getIsCommitted();
     }
 
     /**
@@ -59,9 +57,7 @@ final class WrittenColumns {
      */
     static boolean isCommittedPart(FileSplit split) {
         String name = StorageUris.getFileName(split.getFileUri());
-        return getObject(split).getIsCommitted()
-                && name.startsWith("part-")
-                && !name.endsWith(".parquet");
+        return isCommitted(split) && name.startsWith("part-") && !name.endsWith(".parquet");
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
