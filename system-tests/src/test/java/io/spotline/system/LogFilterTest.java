@@ -22,7 +22,7 @@ class LogFilterTest {
                   AWS_SECRET_ACCESS_KEY=example-secret
                   redact_output lock
                   echo lost
-                  until [[ -s errors ]]; do sleep 0.1; done
+                  until [[ -s errors ]] || ((SECONDS > 60)); do sleep 0.1; done
                   truncate --size 0 log
                   echo first
                   echo second example-secret

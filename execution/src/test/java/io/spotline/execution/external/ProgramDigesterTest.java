@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,7 +105,9 @@ class ProgramDigesterTest {
                 .containsOnlyKeys(directory + "/absent");
     }
 
+    /** Reading the sparse terabyte would exceed the timeout. */
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void coversALargeIndexWithoutReadingIt() throws IOException {
         Path index = directory.resolve("hg38.bwt");
         try (RandomAccessFile file = new RandomAccessFile(index.toFile(), "rw")) {

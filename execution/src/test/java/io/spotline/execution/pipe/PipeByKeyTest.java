@@ -87,6 +87,37 @@ class PipeByKeyTest {
     }
 
     @Test
+    void readsAFileThatABackgroundProcessCompletes() throws Exception {
+        assertThat(
+                        runGroup(
+                                createScript(
+                                        "echo first >result; (sleep 2; echo second >>result) >/dev/null 2>&1 &"),
+                                (_, _, call, output) -> {
+                                    call.runCommand();
+                                    call.readFile("result", LINES, output);
+                                }))
+                .containsExactly("first", "second");
+    }
+
+    @Test
+    void recordsTheDigestOfAFileThatASideScriptNames() throws Exception {
+        Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
+        Path script = Files.writeString(directory.resolve("run.sh"), "cat " + panel);
+        Command command = Command.create("sh", "run.sh").withSideFiles(script.toString());
+        Job job =
+                pipeline ->
+                        pipeline.range(1)
+                                .keyByLong(number -> number)
+                                .pipeByKey(
+                                        command, String.class, (_, _, call, _) -> call.runCommand())
+                                .writeText("lines", line -> line);
+
+        assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions())
+                .flatMap(partition -> partition.getSideOutput().getFileDigestsMap().keySet())
+                .contains(panel.toString());
+    }
+
+    @Test
     void runsSeveralStepsThatReplaceTheirInput() throws Exception {
         assertThat(
                         runGroup(
