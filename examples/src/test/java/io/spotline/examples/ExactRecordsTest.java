@@ -128,6 +128,28 @@ class ExactRecordsTest {
                 .hasMessageContaining("read group 2");
     }
 
+    @Test
+    void acceptsALargeLaterHeaderThatRepeatsTheFirstFile() throws Exception {
+        StringBuilder header = new StringBuilder(CONTIG);
+        for (int index = 0; index < 30_000; index++) {
+            header.append("@SQ\tSN:scaffold").append(index).append("\tLN:5\n");
+        }
+        writeInput("a.sam", header + READ);
+        writeInput("b.sam", "@RG\tID:1\nu\t4\t*\t0\t0\t*\t*\t0\t0\tA\tI\n" + header + READ);
+        writeInput("c.sam", header + "@RG\tID:2\tSM:c\n" + READ);
+
+        assertThat(readNames(new SamFormat())).hasSize(4);
+    }
+
+    @Test
+    void ignoresLeadingZerosOfALengthInALaterHeader() throws Exception {
+        String contig = "@SQ\tSN:d\tLN:09\n";
+        writeInput("a.sam", CONTIG + READ + contig + READ);
+        writeInput("b.sam", CONTIG + contig + READ);
+
+        assertThat(readNames(new SamFormat())).hasSize(3);
+    }
+
     private List<String> readNames(SamFormat format) throws Exception {
         return readRecords(
                 pipeline ->
@@ -391,6 +413,42 @@ class ExactRecordsTest {
                                                                         .getFirst()
                                                                         .formatLine())))
                 .containsExactly(line);
+    }
+
+    @Test
+    void hidesWidthOfIntegerTagFromEqualsAndHashCode() throws Exception {
+        String bam = writeBamWithWideTag();
+
+        assertThat(
+                        readRecords(
+                                pipeline ->
+                                        pipeline.read(bam, new BamFormat())
+                                                .map(
+                                                        String.class,
+                                                        ExactRecordsTest::compareWithCopy)))
+                .containsExactly("true true false");
+    }
+
+    private static String compareWithCopy(SamRecord read) {
+        SamRecord copy =
+                new SamRecord(
+                        read.readName(),
+                        read.flags(),
+                        read.contig(),
+                        read.position(),
+                        read.mappingQuality(),
+                        read.cigar(),
+                        read.mateContig(),
+                        read.matePosition(),
+                        read.templateLength(),
+                        read.bases(),
+                        read.qualities(),
+                        read.tags());
+        return "%s %s %s"
+                .formatted(
+                        copy.equals(read),
+                        copy.hashCode() == read.hashCode(),
+                        read.withTags("ms:i:2").equals(read));
     }
 
     private String writeBamWithWideTag() throws Exception {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,13 @@ final class HeaderDefinitions {
     /** A name to which records refer, such as {@code contig chr1}, and its meaning. */
     record Definition(String name, String value) {
         static Definition describeContig(String contig, String length) {
-            return new Definition("contig " + contig, "length " + length);
+            return new Definition(
+                    "contig " + contig,
+                    "length " + LENGTH_PADDING.matcher(length).replaceFirst(""));
         }
     }
+
+    private static final Pattern LENGTH_PADDING = Pattern.compile("^\\+?0*(?=\\d)");
 
     private final FileSplit split;
     private final Predicate<LineReader> isHeaderLine;
@@ -113,11 +118,16 @@ final class HeaderDefinitions {
         if (firstHeaderValues.containsKey(definition.name())) {
             return;
         }
-        split.findFirstFile().ifPresent(file -> compareWithFirstFile(lines, definition, file));
-        split.reportDefinition(definition.name(), definition.value(), /* isInLaterHeader= */ true);
+        if (split.findFirstFile()
+                .filter(file -> compareWithFirstFile(lines, definition, file))
+                .isEmpty()) {
+            split.reportDefinition(
+                    definition.name(), definition.value(), /* isInLaterHeader= */ true);
+        }
     }
 
-    private void compareWithFirstFile(
+    /** Returns whether the first header of {@code firstFile} has {@code definition}. */
+    private boolean compareWithFirstFile(
             LineReader lines, Definition definition, FileSplit firstFile) {
         if (firstFileValues == null) {
             firstFileValues = readFirstHeader(firstFile);
@@ -132,6 +142,7 @@ final class HeaderDefinitions {
                                     expectedValue,
                                     firstFile.describeFile()));
         }
+        return firstFileValues.containsKey(definition.name());
     }
 
     /** Returns the values by name. */

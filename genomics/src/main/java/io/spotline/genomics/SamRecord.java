@@ -3,6 +3,7 @@ package io.spotline.genomics;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.spotline.api.ComparedByAccessor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,40 @@ public record SamRecord(
                 + '\t'
                 + (hasEscapedQuality() ? "*" : new String(qualities, US_ASCII))
                 + (tags.isEmpty() ? "" : '\t' + tags);
+    }
+
+    /** Like a record's implicit method, but compares {@link #tags()} instead of the field. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object object) {
+        return object instanceof SamRecord other
+                && Objects.equals(readName, other.readName)
+                && flags == other.flags
+                && Objects.equals(contig, other.contig)
+                && position == other.position
+                && mappingQuality == other.mappingQuality
+                && Objects.equals(cigar, other.cigar)
+                && Objects.equals(mateContig, other.mateContig)
+                && matePosition == other.matePosition
+                && templateLength == other.templateLength
+                && bases == other.bases
+                && qualities == other.qualities
+                && Objects.equals(tags(), other.tags());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(
+                readName,
+                flags,
+                contig,
+                position,
+                mappingQuality,
+                cigar,
+                mateContig,
+                matePosition,
+                templateLength,
+                tags());
     }
 
     @Override
