@@ -377,11 +377,10 @@ public final class Globs {
                 findManifest(outputUri);
             } catch (StoreAccessDeniedException e) {
                 String manifestUri = OutputLayout.getManifestUri(outputUri);
-                // Without the marker of an export, a file with the manifest's name can be
-                // unrelated.
                 if (listing.objects().containsKey(manifestUri)
                         || (isListed(manifestUri)
-                                && isListed(outputUri + OutputExporter.SUCCESS_MARKER_NAME))) {
+                                && hasOutputLayout(
+                                        outputUri, targetUri.substring(index + 1), listing))) {
                     throw e;
                 }
                 if (isListed(outputUri + DestinationClaim.NAME)) {
@@ -398,6 +397,21 @@ public final class Globs {
                     recursive,
                     listing);
         }
+    }
+
+    /**
+     * A file with the manifest's name can be unrelated. It counts if {@code outputUri} has the
+     * marker of an export, or its child {@code basePath} has files whose records depend on a
+     * manifest.
+     */
+    private boolean hasOutputLayout(String outputUri, String basePath, Listing listing)
+            throws IOException {
+        return (basePath.matches("[^/]+/")
+                        && listing.objects().keySet().stream()
+                                .map(StorageUris::getFileName)
+                                .anyMatch(
+                                        name -> name.matches("part-\\d.*|.*\\.tsv(\\.gz|\\.zst)?")))
+                || isListed(outputUri + OutputExporter.SUCCESS_MARKER_NAME);
     }
 
     /**

@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Globs with credentials that can read only the directory {@code rows}. */
 class DeniedManifestTest {
@@ -30,10 +32,22 @@ class DeniedManifestTest {
 
     @Test
     void refusesAnExportWhoseManifestIsUnreadable() throws IOException {
+        Files.move(directory.resolve("rows/part-0"), directory.resolve("rows/a.bam"));
         Files.createFile(directory.resolve(OutputLayout.MANIFEST_NAME));
         assertThat(expandParts(true)).hasSize(1);
 
         Files.createFile(directory.resolve(OutputExporter.SUCCESS_MARKER_NAME));
+        assertThatThrownBy(() -> expandParts(true))
+                .isInstanceOf(StoreAccessDeniedException.class)
+                .hasMessageContaining(OutputLayout.MANIFEST_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-00000.txt", "a.tsv", "a.tsv.gz"})
+    void refusesAnUploadWhoseManifestIsUnreadable(String fileName) throws IOException {
+        Files.move(directory.resolve("rows/part-0"), directory.resolve("rows/" + fileName));
+        Files.createFile(directory.resolve(OutputLayout.MANIFEST_NAME));
+
         assertThatThrownBy(() -> expandParts(true))
                 .isInstanceOf(StoreAccessDeniedException.class)
                 .hasMessageContaining(OutputLayout.MANIFEST_NAME);
@@ -60,6 +74,6 @@ class DeniedManifestTest {
                                     }
                                     return method.invoke(store, arguments);
                                 });
-        return Globs.expandGlob(limitedStore, directory.toUri() + "rows/part-*");
+        return Globs.expandGlob(limitedStore, directory.toUri() + "rows/*");
     }
 }
