@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,8 +47,8 @@ final class CommandProcess implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     // A background process can keep the command's stderr open.
     private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
-    // A background process that only polls uses less CPU time than this per idleOutputTimeout.
-    private static final int MIN_PROGRESS_CPU_TICKS = 100;
+    // A background process that only polls uses under 5% of a core. A tick is 10 ms.
+    private static final int MIN_PROGRESS_TICKS_PER_SECOND = 5;
     private static final int SIGNAL_STATUS_BASE = 128;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
@@ -53,6 +56,7 @@ final class CommandProcess implements Closeable {
     private final ChecksummedFile outputFile;
     private final ErrorFile errorFile;
     private final CommandTimer timer;
+    private final Path workingDirectory;
     private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
     private final Runnable outputListener;
@@ -84,6 +88,7 @@ final class CommandProcess implements Closeable {
         this.outputFile = outputFile;
         this.errorFile = errorFile;
         this.timer = timer;
+        this.workingDirectory = workingDirectory;
         this.idleOutputTimeout = idleOutputTimeout;
         this.isCancelled = isCancelled;
         ProcessBuilder builder = CommandSession.createBuilder(arguments, workingDirectory);
@@ -307,7 +312,7 @@ final class CommandProcess implements Closeable {
     }
 
     /**
-     * Returns false if the session's processes neither exit nor compute for {@code
+     * Returns false if the session's processes do not exit, compute or modify a file for {@code
      * idleOutputTimeout}.
      */
     private boolean waitForEndOfSession() throws IOException, InterruptedException {
@@ -319,16 +324,35 @@ final class CommandProcess implements Closeable {
             checkCancellation();
             checkTimeout();
             pollOutput();
-            if (Math.abs(ticks.getAsLong() - progressTicks) >= MIN_PROGRESS_CPU_TICKS) {
+            if (Math.abs(ticks.getAsLong() - progressTicks)
+                    >= MIN_PROGRESS_TICKS_PER_SECOND * idleOutputTimeout.toSeconds()) {
                 progressTicks = ticks.getAsLong();
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos > idleOutputTimeout.toNanos()) {
-                return false;
+                if (!hasRecentlyModifiedFile()) {
+                    return false;
+                }
+                progressTicks = ticks.getAsLong();
+                progressNanos = System.nanoTime();
             }
             Thread.sleep(POLL_INTERVAL);
         }
         awaitsSession = false;
         return true;
+    }
+
+    private boolean hasRecentlyModifiedFile() throws IOException {
+        long minMillis = System.currentTimeMillis() - idleOutputTimeout.toMillis();
+        try (Stream<Path> files =
+                Files.find(
+                        workingDirectory,
+                        Integer.MAX_VALUE,
+                        (_, attributes) -> attributes.lastModifiedTime().toMillis() > minMillis)) {
+            return files.findAny().isPresent();
+        } catch (UncheckedIOException exception) {
+            // A deletion during the search is a modification.
+            return exception.getCause() instanceof NoSuchFileException;
+        }
     }
 
     /** Returns whether the output has grown since the previous call, and reports that. */

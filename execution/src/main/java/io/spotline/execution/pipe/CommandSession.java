@@ -85,7 +85,10 @@ public final class CommandSession {
         input.flush();
     }
 
-    /** Returns the CPU time of the session's running processes, or empty if it has none. */
+    /**
+     * Returns the CPU time of the session's running processes, or empty if it has none. Omits
+     * {@code sleep}, which a killed timer leaves and which writes no file.
+     */
     static OptionalLong sumCpuTicks(long sessionId) {
         return Stream.of(Objects.requireNonNull(new File("/proc").list()))
                 .filter(name -> Character.isDigit(name.charAt(0)))
@@ -108,6 +111,7 @@ public final class CommandSession {
         return fields.length > SYSTEM_TICKS_INDEX
                         && Long.parseLong(fields[SESSION_INDEX]) == sessionId
                         && !fields[STATE_INDEX].equals("Z")
+                        && !status.startsWith(pid + " (sleep) ")
                 ? LongStream.of(
                         Long.parseLong(fields[USER_TICKS_INDEX])
                                 + Long.parseLong(fields[SYSTEM_TICKS_INDEX]))

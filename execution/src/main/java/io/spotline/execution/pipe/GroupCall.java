@@ -130,7 +130,9 @@ final class GroupCall implements CommandCall {
     private void runProcess(List<String> extraArguments) throws IOException {
         try (directory) {
             CommandProcess process = directory.startProcess(extraArguments);
-            process.includeBackgroundProcesses();
+            if (!usesLegacyRules) {
+                process.includeBackgroundProcesses();
+            }
             if (standardInput != null) {
                 try (InputStream input = standardInput.openStream()) {
                     process.writeStream(input);

@@ -100,6 +100,19 @@ class PipeByKeyTest {
     }
 
     @Test
+    void ignoresTheSleepThatAKilledTimerLeaves() throws Exception {
+        assertThat(
+                        runGroup(
+                                createScript(
+                                        "(sleep 200; kill $$) >/dev/null 2>&1 & sleep 1; echo done >result; kill $!"),
+                                (_, _, call, output) -> {
+                                    call.runCommand();
+                                    call.readFile("result", LINES, output);
+                                }))
+                .containsExactly("done");
+    }
+
+    @Test
     void recordsTheDigestOfAFileThatASideScriptNames() throws Exception {
         Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
         Path script = Files.writeString(directory.resolve("run.sh"), "cat " + panel);

@@ -200,10 +200,24 @@ class PipeTest {
     }
 
     @Test
+    void waitsForABackgroundProcessThatWritesWithoutComputing() throws Exception {
+        try (CommandProcess process =
+                startScript(
+                        "exec >out.txt; for i in $(seq 30); do echo $i; sleep 0.2; done &",
+                        Duration.ofSeconds(4),
+                        new AtomicBoolean())) {
+            process.includeBackgroundProcesses();
+            process.finishProcess();
+        }
+
+        assertThat(Files.readAllLines(directory.resolve("out.txt"))).hasSize(30);
+    }
+
+    @Test
     void killsIdleBackgroundProcessThatCouldWriteAFile() throws Exception {
         try (CommandProcess process =
                 startScript(
-                        "sleep 1000 >/dev/null & echo $!",
+                        "(sleep 1000; echo late >out.txt) >/dev/null & echo $!",
                         Duration.ofSeconds(2),
                         new AtomicBoolean())) {
             Path commandLine = Path.of("/proc", waitUntilOutputExists().strip(), "cmdline");

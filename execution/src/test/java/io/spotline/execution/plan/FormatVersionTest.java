@@ -131,6 +131,34 @@ class FormatVersionTest {
                 .containsExactly("\"liver, left\"");
     }
 
+    public static final class MonitoredCommandJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            // The monitor ends with the working directory, or after 30 s with a second file.
+            Command command =
+                    Command.create(
+                            "sh",
+                            "-c",
+                            "touch result; (for i in $(seq 300); do [ -e result ] || exit; sleep 0.1; done; touch late) >/dev/null 2>&1 &");
+            pipeline.range(1)
+                    .keyByLong(number -> number)
+                    .pipeByKey(
+                            command,
+                            String.class,
+                            (_, _, call, output) -> {
+                                call.runCommand();
+                                call.listOutputFiles().forEach(output::emit);
+                            })
+                    .writeText("out", name -> name);
+        }
+    }
+
+    @Test
+    void jobOfRelease030DoesNotWaitForBackgroundProcesses() throws Exception {
+        assertThat(runJob(MonitoredCommandJob.class, Map.of(), FormatVersion.V1))
+                .containsExactly("result");
+    }
+
     public static final class RejectingJob implements Job {
         @Override
         public void define(Pipeline pipeline) {
