@@ -11,7 +11,8 @@ class LogFilterTest {
     @Test
     void keepsTheLinesAfterAFailedWrite(@TempDir Path directory) throws Exception {
         Files.copy(Path.of("../bin/redact-output.sh"), directory.resolve("filter.sh"));
-        // The file size limit fails every write until the log is truncated.
+        // The file size limit fails every write until the log is truncated. A filter can report
+        // the failure only at a later line, and the last "lost" can follow the truncation.
         String script =
                 """
                 source filter.sh
@@ -21,13 +22,12 @@ class LogFilterTest {
                   ulimit -f 1
                   AWS_SECRET_ACCESS_KEY=example-secret
                   redact_output lock
-                  echo lost
-                  until [[ -s errors ]] || ((SECONDS > 60)); do sleep 0.1; done
+                  until [[ -s errors ]]; do ((SECONDS < 60)) || exit; echo lost; sleep 0.5; done
                   truncate --size 0 log
                   echo first
                   echo second example-secret
                 ) >>log 2>errors
-                flock lock cat log
+                flock lock grep -vx lost log
                 """;
 
         assertThat(Shell.runScript(directory, script)).isEqualTo("first\nsecond [redacted]\n");
