@@ -7,5 +7,7 @@
   can have opened a value. The sample of the first 64 KiB and the refusal are deleted.
 - Cost: A split after 128 KiB without quoted values scans up to 64 MiB before it. A process caches the results, so it scans most blocks once.
   A local file of 556 MB without quotes took 4.5 and 5.1 compute-seconds on two workers, against 6.3 and 7.3 before under a higher load.
-  On S3 and a large fleet, each such task can transfer those 64 MiB; that was not measured.
+  On S3, each such task can transfer those 64 MiB. An independent tester (a model) of formats measured a file of 104 MB on four workers: without quotes it was
+  transferred 15.7 times, against 5.3 in 0.3.0. With one value `"a,"` it was 39.9 times, because that closing quote could also open a field, and each
+  split in the next 64 MiB then parses back to it. The rows are correct. The fix stays, because the earlier code failed on valid input.
 - Test: `CsvSplitsTest.splitsLateLongValueThatResemblesRows`, `findsAnOpeningQuoteAtABlockBoundary`, `splitsRowsWithoutQuotesBeyondTheRowLimit`

@@ -3,7 +3,8 @@
 - Found by: an independent tester (a model) of the clients.
 - Symptom: A job read 1,000,001 of the 2,000,001 lines that another had written. `readTsv` refused a NUL near the start of a part, and `loadTsv` a quoted value.
 - Cause: The rules for foreign files were applied to parts, whose boundaries the engine chooses. Loaded files lacked `is_committed`.
-- Fix: Every line of a part that a manifest lists is a record, and no signature or byte order mark is recognized in it, unless it is read as TSV with a header.
-  A file without a manifest, such as a text part of `LocalRunner`, is a text file like any other.
-- Cost: None.
-- Test: `ExactRecordsTest.readsEveryLineOfCommittedParts`
+- Fix: Every line of a part that a manifest lists is a record, and no signature or byte order mark is recognized in it. In TSV with a header, only the header is checked.
+  `LocalRunner` lists an output if the rules for foreign files would change or refuse one of its parts (`TextParts`).
+  A named file keeps those rules, unless it is listed and read as TSV with a header, or its TSV values are described.
+- Cost: `LocalRunner` reads its text parts once.
+- Test: `ExactRecordsTest.readsEveryLineOfCommittedParts`, `readsEveryLineOfLocalParts`, `readsAnEarlyNulBelowTheHeaderOfOwnTsv`
