@@ -4,6 +4,6 @@
 - **Cause:** The handover did not ask whether the follower could win. Ratis skips the pre-vote in all rounds of a forced election, so the candidate raised its term forever.
 - **Fix:** Followers already probed the other voters. They now report the result, and the leader skips those in a minority. For a partition that begins later, a candidate that raises its term without reaching a majority steps down.
 - **Cost:** `ConnectionCounts.is_in_minority` is new.
-- **Test:** `VoterMonitorTest`. The leader's choice needs a partial partition, and was checked with the tester's script: one handover, and the first job ended after 10 s.
+- **Test:** `VoterMonitorTest`, `SuccessorSelectorTest`. The tester's script showed one handover, and the first job ended after 10 s.
 
 Found by an independent tester (a model) of the core.

@@ -6,7 +6,9 @@ import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -60,7 +62,10 @@ public final class LeaderHandover {
      */
     void monitorAccess(RaftMember member, StoreProbe probe, Predicate<IntSupplier> needsWorkers)
             throws InterruptedException {
-        monitorAccess(new RaftLeaderTerm(member, probe, needsWorkers, peerClient));
+        monitorAccess(
+                new RaftLeaderTerm(
+                        member,
+                        new SuccessorSelector(probe::isReachable, needsWorkers, peerClient)));
     }
 
     void monitorAccess(LeaderTerm term) throws InterruptedException {
@@ -99,15 +104,21 @@ public final class LeaderHandover {
         }
     }
 
-    private record RaftLeaderTerm(
-            RaftMember member,
-            StoreProbe probe,
+    /** Compares the followers' access to the store and the workers with the leader's. */
+    record SuccessorSelector(
+            BooleanSupplier isStoreReachable,
             Predicate<IntSupplier> needsWorkers,
-            PeerHttpClient peerClient)
-            implements LeaderTerm {
-        @Override
-        public void sleep(Duration duration) throws InterruptedException {
-            Thread.sleep(duration);
+            PeerHttpClient peerClient) {
+        Optional<String> findSuccessorId(List<CoordinatorStatus> members) {
+            return members.stream()
+                    .filter(status -> status.getRole().equals("follower"))
+                    .filter(
+                            status ->
+                                    isSuccessor(
+                                            CoordinatorAddress.parseAddress(
+                                                    status.getApiAddress())))
+                    .map(CoordinatorStatus::getCoordinatorId)
+                    .findFirst();
         }
 
         private boolean isSuccessor(CoordinatorAddress address) {
@@ -120,22 +131,22 @@ public final class LeaderHandover {
                 return peerClient.canReachStore(address);
             }
             // An outage of the store itself can end during the request.
-            return !probe.isReachable()
+            return !isStoreReachable.getAsBoolean()
                     && peerClient.canReachStore(address)
-                    && !probe.isReachable();
+                    && !isStoreReachable.getAsBoolean();
+        }
+    }
+
+    private record RaftLeaderTerm(RaftMember member, SuccessorSelector selector)
+            implements LeaderTerm {
+        @Override
+        public void sleep(Duration duration) throws InterruptedException {
+            Thread.sleep(duration);
         }
 
         @Override
         public Optional<String> findSuccessorId() {
-            return member.createMemberStatuses().stream()
-                    .filter(status -> status.getRole().equals("follower"))
-                    .filter(
-                            status ->
-                                    isSuccessor(
-                                            CoordinatorAddress.parseAddress(
-                                                    status.getApiAddress())))
-                    .map(CoordinatorStatus::getCoordinatorId)
-                    .findFirst();
+            return selector.findSuccessorId(member.createMemberStatuses());
         }
 
         @Override
