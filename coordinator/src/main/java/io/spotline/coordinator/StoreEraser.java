@@ -10,6 +10,7 @@ import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.ListPage;
 import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
@@ -64,7 +65,16 @@ public final class StoreEraser {
             JobDefinition definition = job.getDefinition();
             if (new StoreLayout(clusterStoreUri).isStoreOf(definition)
                     && (includesS3Outputs || !StorageUris.isS3Uri(definition.getOutputUri()))) {
-                cleaner.deleteAttempts(store, job.getJobId());
+                try {
+                    cleaner.deleteAttempts(store, job.getJobId());
+                } catch (ObjectNotFoundException e) {
+                    // A bucket that has been deleted holds no attempts.
+                    String outputUri = definition.getOutputUri();
+                    if (!StorageUris.isS3Uri(outputUri)
+                            || !e.getUri().equals("s3://" + StorageUris.getBucket(outputUri))) {
+                        throw e;
+                    }
+                }
             }
         }
     }

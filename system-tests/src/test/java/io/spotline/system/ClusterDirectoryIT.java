@@ -10,9 +10,12 @@ import io.spotline.examples.WordCount;
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
+import io.spotline.storage.S3Config;
 import io.spotline.storage.StorageUris;
 import io.spotline.system.Launcher.RunningCommand;
 import io.spotline.system.jobs.GatedJob;
+import io.spotline.testbed.store.StoreConfig;
+import io.spotline.testbed.store.StoreServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -158,6 +161,33 @@ class ClusterDirectoryIT {
             assertThat(paths.filter(Files::isRegularFile))
                     .containsExactlyInAnyOrderElementsOf(foreignFiles);
         }
+    }
+
+    @Test
+    void deletesAClusterWhoseOutputBucketIsAbsent() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        var accessKey = new S3Config.AccessKey("test", "test-secret");
+        try (StoreServer server =
+                StoreServer.start(
+                        StoreConfig.createBuilder(directory.resolve("buckets"), accessKey)
+                                .addBucket("results")
+                                .buildConfig())) {
+            launcher.setVariable("AWS_ENDPOINT_URL", server.getEndpoint().toString())
+                    .setVariable("AWS_ACCESS_KEY_ID", accessKey.id())
+                    .setVariable("AWS_SECRET_ACCESS_KEY", accessKey.secret());
+            startCluster("--store=store").expectExitCode(0);
+            launcher.checkCommand(
+                    "submit",
+                    TestFiles.createJobsJar(directory),
+                    GatedJob.class.getName(),
+                    "--arg=control=" + directory,
+                    "--output=s3://results/totals");
+            LocalFiles.deleteTree(directory.resolve("buckets/results"));
+
+            launcher.checkCommand("cluster", "down", "--delete");
+        }
+
+        assertThat(store.resolve("decisions")).doesNotExist();
     }
 
     @Test
