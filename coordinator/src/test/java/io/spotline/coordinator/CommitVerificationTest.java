@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +294,7 @@ class CommitVerificationTest extends SingleMemberFixture {
         Path attempts = getAttemptsDirectory("output", jobId);
         CountDownLatch publicationStart = new CountDownLatch(1);
         CountDownLatch tenureEnd = new CountDownLatch(1);
+        AtomicReference<Thread> publicationThread = new AtomicReference<>();
         CountDownLatch lookupEnd = new CountDownLatch(1);
         group.store.lookupListener =
                 uri -> {
@@ -300,6 +302,7 @@ class CommitVerificationTest extends SingleMemberFixture {
                             && hasStagingDirectory(attempts)) {
                         publicationStart.countDown();
                         tenureEnd.await();
+                        publicationThread.set(Thread.currentThread());
                         lookupEnd.countDown();
                     }
                 };
@@ -312,6 +315,14 @@ class CommitVerificationTest extends SingleMemberFixture {
         tenureEnd.countDown();
 
         waitUntil("the publication continues", () -> lookupEnd.getCount() == 0);
+        waitUntil("the publication ends", () -> !publicationThread.get().isAlive());
+        // The stopped leader cannot replicate its attempt at the atomic step.
+        assertThat(directory.resolve("output")).doesNotExist();
+
+        group.startAllMembers();
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
     }
 
     @Test

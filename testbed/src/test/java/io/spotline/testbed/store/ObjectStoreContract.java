@@ -26,9 +26,9 @@ import io.spotline.storage.PartVerifier;
 import io.spotline.storage.PartVerifier.PartId;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
+import io.spotline.storage.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -584,14 +584,10 @@ abstract class ObjectStoreContract implements ExportContract {
                         Proxy.newProxyInstance(
                                 getClass().getClassLoader(),
                                 new Class<?>[] {ObjectStore.class},
-                                (proxy, method, arguments) -> {
+                                (_, method, arguments) -> {
                                     if (isGuardedPut(method)) {
-                                        return InvocationHandler.invokeDefault(
-                                                proxy, method, arguments);
-                                    }
-                                    if (method.getName().equals("putIfAbsent")) {
-                                        store.deletePrefix(base + "out");
-                                        method.invoke(store, arguments);
+                                        putAfterPause(
+                                                arguments, () -> store.deletePrefix(base + "out"));
                                         throw new StoreUnavailableException(base, null);
                                     }
                                     try {
@@ -606,23 +602,51 @@ abstract class ObjectStoreContract implements ExportContract {
         assertThat(store.listObjects(base)).isEmpty();
     }
 
-    /** Its default method lets a proxy intercept the PUT after the guard's last check. */
     private static boolean isGuardedPut(Method method) {
         return method.getName().equals("putIfAbsent") && method.getParameterCount() == 3;
     }
 
+    /** Calls the store's guarded PUT, and runs {@code duringPause} after the guard's last check. */
+    private boolean putAfterPause(Object[] arguments, Step duringPause) throws IOException {
+        WriteGuard guard = (WriteGuard) arguments[2];
+        return store.putIfAbsent(
+                (String) arguments[0],
+                (byte[]) arguments[1],
+                new WriteGuard() {
+                    @Override
+                    public boolean wasRefused() {
+                        return guard.wasRefused();
+                    }
+
+                    @Override
+                    public void beginAttempt() throws IOException {
+                        guard.beginAttempt();
+                        duringPause.runStep();
+                    }
+
+                    @Override
+                    public void recordRefusal() throws IOException {
+                        guard.recordRefusal();
+                    }
+                });
+    }
+
     private ObjectStore createPausingStore(AtomicInteger remainingCallCount, Step duringPause) {
+        Step beforeCall =
+                () -> {
+                    if (remainingCallCount.getAndDecrement() == 0) {
+                        duringPause.runStep();
+                    }
+                };
         return (ObjectStore)
                 Proxy.newProxyInstance(
                         getClass().getClassLoader(),
                         new Class<?>[] {ObjectStore.class},
-                        (proxy, method, arguments) -> {
+                        (_, method, arguments) -> {
                             if (isGuardedPut(method)) {
-                                return InvocationHandler.invokeDefault(proxy, method, arguments);
+                                return putAfterPause(arguments, beforeCall);
                             }
-                            if (remainingCallCount.getAndDecrement() == 0) {
-                                duringPause.runStep();
-                            }
+                            beforeCall.runStep();
                             try {
                                 return method.invoke(store, arguments);
                             } catch (InvocationTargetException e) {

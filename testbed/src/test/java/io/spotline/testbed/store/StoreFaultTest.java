@@ -85,6 +85,22 @@ class StoreFaultTest extends StoreServerFixture {
     }
 
     @Test
+    void reportsNoRefusalIfAPublicationFailsAfterALostReply() throws Exception {
+        OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
+        RecordingGuard guard = new RecordingGuard();
+        faults.addRule(createRule("PUT", "_manifest", Action.DROP_REPLY));
+        faults.addRule(
+                createRule("GET", "_manifest", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
+
+        try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(20), SHORT_TIMEOUT)) {
+            assertThatThrownBy(() -> new OutputPublisher(client).publishOutput(commit, "", guard))
+                    .isInstanceOf(StoreUnavailableException.class);
+        }
+
+        assertThat(guard.events).containsExactly("attempt");
+    }
+
+    @Test
     void writesNoManifestIfThePartsAreDeletedDuringThrottling() throws Exception {
         OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
         faults.addRule(createRule("PUT", "_manifest", Action.SLOW_DOWN).withCount(3));
