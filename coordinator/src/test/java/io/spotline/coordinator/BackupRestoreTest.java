@@ -2,15 +2,24 @@ package io.spotline.coordinator;
 
 import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
 import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored backup continues a decision log that another cluster has already continued. */
 class BackupRestoreTest extends SingleMemberFixture {
@@ -52,6 +61,166 @@ class BackupRestoreTest extends SingleMemberFixture {
         completeJob(jobId);
 
         assertThat(group.getJob(jobId).getStagesList()).isNotEmpty();
+    }
+
+    @Test
+    void restoredJobIgnoresTheUnpublishedRejectsOfItsFirstExecution() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getGraphBuilder()
+                .getRejectsOutputBuilder()
+                .setOutputName("rejects")
+                .setMaxRecordCount(1);
+        String jobId = group.submitJob(request);
+        createBackup();
+        Path attempts =
+                StorageUris.getPath(
+                        OutputLayout.getAttemptsUri(
+                                request.getOutputUri(), Identifiers.parseId(jobId)));
+        AtomicBoolean hasUploadedRejects = new AtomicBoolean();
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)
+                            && Files.exists(attempts.resolve("rejects"))) {
+                        hasUploadedRejects.set(true);
+                        throw new StoreUnavailableException(uri, null);
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            completeTasksWithRejectedRecord(worker, "first execution");
+            waitUntil("the rejects are uploaded", hasUploadedRejects::get);
+        }
+        restoreBackup();
+        group.store.lookupListener = _ -> {};
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            completeTasksWithRejectedRecord(worker, "second execution");
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("output/rejects/part-00000.tsv"))
+                .hasContent("\t\t\tsecond execution");
+    }
+
+    private static void completeTasksWithRejectedRecord(ScriptedWorker worker, String record)
+            throws Exception {
+        worker.completeTasks(1);
+        worker.completeTasks(
+                1,
+                part -> part.getSideOutputBuilder().addRejectedRecordsBuilder().setRecord(record));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"output", "output/rows/part-00001.txt"})
+    void restoredJobIsCancelledIfItsOutputIsIncomplete(String deletedPath) throws Exception {
+        String jobId = restorePublishedJob();
+        LocalFiles.deleteTree(directory.resolve(deletedPath));
+        group.cancelJob(jobId);
+
+        assertThat(group.getJob(jobId).getState()).isEqualTo("cancelled");
+    }
+
+    @Test
+    void repeatedJobFailsIfItsOutputLacksAFile() throws Exception {
+        String jobId = restorePublishedJob();
+        Files.delete(directory.resolve("output/rows/part-00001.txt"));
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(jobId).getFailure().getMessage())
+                    .contains("a file of its manifest is absent");
+        }
+        assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
+    }
+
+    @Test
+    void repeatedJobPublishesAgainIfItsOutputIsDeleted() throws Exception {
+        String jobId = restorePublishedJob();
+        LocalFiles.deleteTree(directory.resolve("output"));
+        completeJob(jobId);
+
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    /** Returns the job's id once the restored leader has found its output. */
+    private String restorePublishedJob() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJob(jobId);
+        Path attempts =
+                StorageUris.getPath(
+                        OutputLayout.getAttemptsUri(
+                                StorageUris.formatFileUri(directory.resolve("output")),
+                                Identifiers.parseId(jobId)));
+        waitUntil("the attempts are deleted", () -> Files.notExists(attempts));
+        restoreBackup();
+        waitUntil(
+                "the leader finds the output",
+                () ->
+                        group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
+                                .body()
+                                .contains("an earlier execution"));
+        return jobId;
+    }
+
+    @Test
+    void jobIsNotCancelledAfterADrillHasPublished() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJobInDrill(jobId);
+
+        assertError(group.cancelJob(jobId), "not_cancellable", "it has completed");
+    }
+
+    @Test
+    void jobDoesNotFailAfterADrillHasPublished() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getGraphBuilder()
+                .getRejectsOutputBuilder()
+                .setOutputName("rejects")
+                .setMaxRecordCount(1);
+        String jobId = group.submitJob(request);
+        createBackup();
+        completeJobInDrill(jobId);
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            // Two rejected records exceed maxRecordCount=1.
+            worker.completeTasks(
+                    2, part -> part.getSideOutputBuilder().addRejectedRecordsBuilder());
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(directory.resolve("output/rejects/part-00000.tsv")).isEmptyFile();
+    }
+
+    @Test
+    @ExpectedToFail("A job must be cancellable while its output is unreachable")
+    void publishedJobIsNotCancelledWhileItsManifestIsUnreachable() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJob(jobId);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        throw new StoreUnavailableException(uri, null);
+                    }
+                };
+        restoreBackup();
+        group.cancelJob(jobId);
+
+        assertThat(group.getJob(jobId).getState()).isNotEqualTo("cancelled");
+    }
+
+    /** Runs the job in a second cluster on a copy of the backup. */
+    private void completeJobInDrill(String jobId) throws Exception {
+        assertThat(group.listJobIds()).containsExactly(jobId);
+        try (TestGroup drill =
+                new TestGroup(Files.createDirectory(directory.resolve("drill")), 1)) {
+            copyTree(directory.resolve("backup"), StorageUris.getPath(drill.getStoreUri()));
+            Coordinator.recoverGroup(drill.getStoreUri());
+            drill.startAllMembers();
+            try (ScriptedWorker worker = connectToLeader(drill, createRegistration(1))) {
+                worker.completeTasks(2);
+                assertThat(drill.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+            }
+        }
     }
 
     private void completeJob(String jobId) throws Exception {

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
@@ -34,6 +35,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 
 /** One control connection of a worker whose sink tasks finish when the test says so. */
 final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessage>, AutoCloseable {
@@ -98,6 +100,12 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
 
     /** Writes and reports the next {@code taskCount} tasks. Part i holds the line i. */
     void completeTasks(int taskCount) throws Exception {
+        completeTasks(taskCount, _ -> {});
+    }
+
+    /** Applies {@code resultEditor} to each result before it is reported. */
+    void completeTasks(int taskCount, Consumer<PartitionInfo.Builder> resultEditor)
+            throws Exception {
         for (int count = 0; count < taskCount; count++) {
             waitUntil("a task is leased", () -> !tasks.isEmpty());
             TaskSpec task = tasks.remove();
@@ -121,8 +129,10 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
                     PartitionInfo.newBuilder()
                             .setKey(task.getKey())
                             .setStoredBytes(content.length)
+                            .setSideOutput(SideOutput.getDefaultInstance())
                             .setDigest(OutputCommit.Part.describeContent(0, content).digest())
                             .setObjectId(task.getAttemptId());
+            resultEditor.accept(part);
             WorkerEvent.Builder event =
                     WorkerEvent.newBuilder()
                             .setTaskSucceeded(

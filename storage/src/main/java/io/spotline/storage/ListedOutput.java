@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -53,14 +54,30 @@ final class ListedOutput {
         return objectsByPath;
     }
 
+    /** Returns whether every file exists with its length. */
+    boolean hasAllFiles() throws IOException {
+        for (OutputManifest.Entry file : manifest.files()) {
+            if (findObject(file).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Optional<ObjectInfo> findObject(OutputManifest.Entry file) throws IOException {
+        String uri = StorageUris.joinUri(outputUri, file.object());
+        Optional<ObjectInfo> version =
+                StorageUris.isS3Uri(uri)
+                        ? Optional.ofNullable(objectsByUri.get(uri))
+                        : store.findObject(uri);
+        return version.filter(object -> object.length() == file.length());
+    }
+
     /** Throws unless the object of {@code file} exists with its length. */
     ObjectInfo pinFile(OutputManifest.Entry file) throws IOException {
         String uri = StorageUris.joinUri(outputUri, file.object());
-        ObjectInfo object =
-                StorageUris.isS3Uri(uri)
-                        ? objectsByUri.get(uri)
-                        : store.findObject(uri).orElse(null);
-        if (object == null || object.length() != file.length()) {
+        ObjectInfo object = findObject(file).orElse(null);
+        if (object == null) {
             throw new StorageException(
                     uri,
                     "output %s is damaged: %s is absent or does not have length=%d%s"

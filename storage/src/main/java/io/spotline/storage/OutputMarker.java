@@ -75,12 +75,25 @@ public final class OutputMarker {
      * job that runs again after the restore of a backup.
      */
     public boolean isVolumeMarked() throws IOException {
-        Path manifest = StorageUris.getPath(OutputLayout.getManifestUri(outputUri));
+        return hasMarker() || hasManifest();
+    }
+
+    /** Returns whether the deletion of the output would leave the volume unmarked. */
+    public boolean isMarkedOnlyByManifest() throws IOException {
+        return !hasMarker() && hasManifest();
+    }
+
+    private boolean hasMarker() throws IOException {
+        return hasFile(attemptsDirectory.resolve(NAME));
+    }
+
+    private boolean hasManifest() throws IOException {
+        return hasFile(StorageUris.getPath(OutputLayout.getManifestUri(outputUri)));
+    }
+
+    private boolean hasFile(Path file) throws IOException {
         return DirectoryObjectStore.runOperation(
-                outputUri,
-                _ ->
-                        LocalFiles.findFile(attemptsDirectory.resolve(NAME)).isPresent()
-                                || LocalFiles.findFile(manifest).isPresent());
+                outputUri, _ -> LocalFiles.findFile(file).isPresent());
     }
 
     /** Throws {@link StoreUnavailableException} unless {@link #isVolumeMarked}. */

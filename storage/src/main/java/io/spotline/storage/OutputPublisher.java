@@ -89,6 +89,13 @@ public final class OutputPublisher {
                 && findOrphanedManifest(outputUri).isEmpty();
     }
 
+    /** As {@link #isPublishedBy}, and requires that every file exists with its length. */
+    public boolean holdsCompleteOutput(String outputUri, long jobId) throws IOException {
+        Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
+        return manifest.isPresent()
+                && new ListedOutput(store, outputUri, manifest.get()).hasAllFiles();
+    }
+
     private Optional<OutputManifest> findOwnManifest(String outputUri, long jobId)
             throws IOException {
         return OutputManifest.findManifest(store, outputUri)

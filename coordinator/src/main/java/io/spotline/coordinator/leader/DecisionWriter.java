@@ -50,7 +50,6 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
     private CompletableFuture<Boolean> nextFlush = new CompletableFuture<>();
     private CompletableFuture<Boolean> runningFlush = nextFlush;
     private boolean isFlushRequested;
-    private boolean hasRestoredState;
 
     DecisionWriter(LeaderContext context, RaftMember member, RecordAppender appender) {
         this.context = context;
@@ -76,7 +75,6 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
             throw new UnusableStateException("leaderEpoch=" + leaderEpoch + " is exhausted");
         }
         appender.commitTenureStart(start.setLeaderEpoch(leaderEpoch).build());
-        hasRestoredState = start.hasRestoredState();
         lastEntry = last;
         long requestNanos = appendEntry();
         long replyNanos = System.nanoTime();
@@ -93,11 +91,6 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
         clock.continuePreviousClock(state);
         lastEntry = lastEntry.replaceClockOffset(reading.measureOffset(clock::getNowMicros));
         return leaderEpoch;
-    }
-
-    /** Returns whether {@link #startTenure} has replaced the member's state with the log's. */
-    boolean hasRestoredState() {
-        return hasRestoredState;
     }
 
     /** Call once the tenure has started. */

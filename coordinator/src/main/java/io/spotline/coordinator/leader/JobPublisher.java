@@ -49,7 +49,9 @@ final class JobPublisher {
     private static final Duration DENIED_RETRY_DELAY = Duration.ofSeconds(2);
     private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MARKER_POLL_INTERVAL = Duration.ofMillis(2);
-    private static final long CONTENT_OBJECT_ID = 1;
+
+    /** The object id of a part with inline content, in commits of releases before 0.4.0. */
+    private static final long LEGACY_CONTENT_OBJECT_ID = 1;
 
     /** Bounds the rebuilds of parts that workers keep writing to another store. */
     private static final int MAX_REJECTION_COUNT = 10;
@@ -85,6 +87,7 @@ final class JobPublisher {
         retryStep(
                 job,
                 () -> {
+                    waitWhileMarkedByManifest(job);
                     Optional<JobMetadata> metadata = findUndecidedJob(job.getJobId());
                     Optional<String> parentIdentity =
                             metadata.isEmpty()
@@ -99,6 +102,17 @@ final class JobPublisher {
                                                 .setOutputParentIdentity(parentIdentity.get()));
                     }
                 });
+    }
+
+    /** A restored job needs a marker only once the output of its earlier execution is deleted. */
+    private void waitWhileMarkedByManifest(JobDefinition job)
+            throws IOException, InterruptedException {
+        OutputMarker marker = new OutputMarker(job.getOutputUri(), job.getJobId());
+        while (findUndecidedJob(job.getJobId()).isPresent()
+                && !needsMarker(job.getJobId())
+                && marker.isMarkedOnlyByManifest()) {
+            Thread.sleep(RETRY_DELAY);
+        }
     }
 
     /** Returns once {@link #markOutput} has succeeded, or after {@link #MARKER_TIMEOUT}. */
@@ -116,7 +130,7 @@ final class JobPublisher {
                 .isPresent();
     }
 
-    private Optional<JobMetadata> findUndecidedJob(long jobId) {
+    Optional<JobMetadata> findUndecidedJob(long jobId) {
         return leader.getState()
                 .findJob(jobId)
                 .filter(
@@ -127,19 +141,27 @@ final class JobPublisher {
 
     /** Starts to verify a {@code commit_decided} record that the scheduler has proposed. */
     void startDecision(MetadataRecord proposal) {
-        leader.getState()
-                .findActiveSubmission(proposal.getJobId())
-                .ifPresent(
-                        job ->
-                                leader.startTask(
-                                        () ->
-                                                retryStep(
-                                                        job.getDefinition(),
-                                                        () ->
-                                                                decideCommit(
-                                                                        job,
-                                                                        proposal
-                                                                                .getCommitDecided()))));
+        JobSubmitted job = leader.getState().findActiveSubmission(proposal.getJobId()).orElse(null);
+        if (job != null) {
+            CommitDecided commit = addContentObjectIds(proposal.getCommitDecided());
+            leader.startTask(() -> retryStep(job.getDefinition(), () -> decideCommit(job, commit)));
+        }
+    }
+
+    /** The object id is the digest, because another execution may have uploaded other content. */
+    private static CommitDecided addContentObjectIds(CommitDecided proposal) {
+        CommitDecided.Builder result = proposal.toBuilder();
+        for (CommittedOutput.Builder output : result.getOutputsBuilderList()) {
+            if (output.hasContent()) {
+                byte[] content = output.getContent().toByteArray();
+                output.addObjectIds(OutputCommit.Part.describeContent(0, content).digest());
+            }
+        }
+        return result.build();
+    }
+
+    private static long getContentObjectId(CommittedOutput output) {
+        return output.getObjectIdsCount() > 0 ? output.getObjectIds(0) : LEGACY_CONTENT_OBJECT_ID;
     }
 
     private void decideCommit(JobSubmitted submission, CommitDecided proposal)
@@ -149,7 +171,13 @@ final class JobPublisher {
         CommitDecided.Builder decision = proposal.toBuilder().setIsVerified(true);
         verifyMarker(submission);
         if (publisher.holdsOutput(commit)) {
-            OutputFinder.recordOutput(leader, job.getJobId());
+            if (!publisher.holdsCompleteOutput(job.getOutputUri(), job.getJobId())) {
+                failJob(
+                        job,
+                        "an earlier execution of this job has published it, but a file of its manifest is absent or has another length");
+                return;
+            }
+            leader.getOutputFinder().recordOutput(job.getJobId());
         } else {
             List<PartId> damagedParts = findDamagedParts(submission, proposal);
             verifyMarker(submission);
@@ -195,7 +223,7 @@ final class JobPublisher {
                                 output.getOutputName(),
                                 output.getFileSuffix(),
                                 0,
-                                CONTENT_OBJECT_ID);
+                                getContentObjectId(output));
                 if (!store.putIfAbsent(uri, output.getContent().toByteArray())) {
                     throw new ObjectChangedException(uri, null);
                 }
@@ -383,7 +411,8 @@ final class JobPublisher {
                 output.hasContent()
                         ? List.of(
                                 OutputCommit.Part.describeContent(
-                                        CONTENT_OBJECT_ID, output.getContent().toByteArray()))
+                                        getContentObjectId(output),
+                                        output.getContent().toByteArray()))
                         : IntStream.range(0, output.getObjectIdsCount())
                                 .mapToObj(
                                         index ->

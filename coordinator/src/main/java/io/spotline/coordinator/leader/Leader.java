@@ -34,7 +34,6 @@ final class Leader {
     private static final long TICK_MICROS = 50_000;
     private static final long FLUSH_POLL_MILLIS = 1000;
     private static final long ACCOUNTING_INTERVAL_MICROS = 1_000_000;
-    private static final Duration OUTPUT_CHECK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SCHEDULER_RESTART_DELAY = Duration.ofSeconds(1);
 
     /** A scheduler that runs this long after its wait for the workers ends a series of failures. */
@@ -55,6 +54,7 @@ final class Leader {
     private final StoreProbe storeProbe;
     private final JobFinisher finisher;
     private final JobPublisher publisher;
+    private final OutputFinder outputFinder;
     private final JobReporter reporter;
     private final TaskLogWriter taskLogs;
     private final Thread appenderThread;
@@ -83,6 +83,7 @@ final class Leader {
         storeProbe = new StoreProbe(decisions);
         finisher = new JobFinisher(this, context);
         publisher = new JobPublisher(this, context.store());
+        outputFinder = new OutputFinder(this, context.store());
         reporter = new JobReporter(this);
         taskLogs =
                 new TaskLogWriter(
@@ -107,11 +108,7 @@ final class Leader {
 
     private void runDecisionWriter() throws IOException, InterruptedException {
         long leaderEpoch = decisions.startTenure(clock);
-        // After a restore, no job may end before its check. An ordinary takeover is not delayed.
-        new OutputFinder(this, context.store())
-                .checkOutputs(
-                        streamUndecidedJobs().toList(),
-                        decisions.hasRestoredState() ? OUTPUT_CHECK_TIMEOUT : Duration.ZERO);
+        streamUndecidedJobs().map(JobMetadata::getDefinition).forEach(outputFinder::startCheck);
         SchedulerConfig config =
                 new SchedulerConfig(
                         leaderEpoch,
@@ -132,6 +129,7 @@ final class Leader {
                         appender,
                         decisions,
                         publisher,
+                        outputFinder,
                         context.layout(),
                         excludedJobIds);
         startLoop(newLoop);
@@ -215,7 +213,7 @@ final class Leader {
                     .setMessage(
                             "the scheduler fails with this job, and runs without it: "
                                     + failures.getLastFailure());
-            appender.commitRecord(clock.createRecord(jobId.getAsLong()).setJobEnded(report));
+            outputFinder.commitEnd(clock.createRecord(jobId.getAsLong()).setJobEnded(report));
         }
         if (hasExcludedJobs) {
             throw new IllegalStateException("the scheduler lacks the jobs that were excluded");
@@ -359,6 +357,10 @@ final class Leader {
 
     JobPublisher getPublisher() {
         return publisher;
+    }
+
+    OutputFinder getOutputFinder() {
+        return outputFinder;
     }
 
     TaskLogWriter getTaskLogs() {

@@ -166,11 +166,12 @@ public final class LeaderService {
         }
         JobReport.Builder report = reporter.createReport(jobId).toBuilder();
         report.setState(JobStates.CANCELLED).clearStallReason();
-        appender.commitRecord(
-                leader.getClock()
-                        .createRecord(jobId)
-                        .setJobEnded(report)
-                        .setIsCommitAbandoned(true));
+        leader.getOutputFinder()
+                .commitEnd(
+                        leader.getClock()
+                                .createRecord(jobId)
+                                .setJobEnded(report)
+                                .setIsCommitAbandoned(true));
         JobReport result = reporter.createReport(jobId);
         awaitDecision();
         if (!result.getState().equals(JobStates.CANCELLED)) {

@@ -51,6 +51,7 @@ final class SchedulerLoop {
     private final LeaderClock clock;
     private final RecordAppender appender;
     private final JobPublisher publisher;
+    private final OutputFinder outputFinder;
     private final RecordFeed feed;
     private final LeaderMessage invitation;
 
@@ -69,9 +70,11 @@ final class SchedulerLoop {
             RecordAppender appender,
             DecisionWriter decisions,
             JobPublisher publisher,
+            OutputFinder outputFinder,
             StoreLayout layout,
             Set<Long> excludedJobIds) {
         this.publisher = publisher;
+        this.outputFinder = outputFinder;
         storeUri = layout.storeUri();
         storeIdentity = decisions.getStoreIdentity();
         this.scheduler = scheduler;
@@ -156,10 +159,13 @@ final class SchedulerLoop {
         }
     }
 
-    /** A commit is proposed later, once its files have been verified. */
+    /** A commit or a failure is proposed later, once the output has been checked. */
     private void proposeRecords(List<MetadataRecord> records) {
         appender.proposeRecords(
-                records.stream().filter(record -> !record.hasCommitDecided()).toList());
+                records.stream()
+                        .filter(record -> !record.hasCommitDecided() && !record.hasJobEnded())
+                        .toList());
+        records.stream().filter(MetadataRecord::hasJobEnded).forEach(outputFinder::proposeEnd);
         records.stream().filter(MetadataRecord::hasCommitDecided).forEach(publisher::startDecision);
     }
 

@@ -114,7 +114,9 @@ final class RetainedJob {
     private boolean acceptsEnd(MetadataRecord end) {
         JobReport report = end.getJobEnded();
         return switch (report.getState()) {
-            case JobStates.COMPLETED -> sequencesBySlot.containsKey(COMMIT_SLOT);
+            case JobStates.COMPLETED ->
+                    sequencesBySlot.containsKey(COMMIT_SLOT)
+                            || sequencesBySlot.containsKey(FOUND_OUTPUT_SLOT);
             case JobStates.CANCELLED ->
                     !sequencesBySlot.containsKey(COMMIT_SLOT) || isPublicationDenied();
             default -> report.getState().equals(JobStates.FAILED);
@@ -134,7 +136,7 @@ final class RetainedJob {
     void addRecord(StateRecord added) {
         long sequence = added.getSequence();
         if (added.getRecord().hasJobEnded()) {
-            added = addRetainedData(addSavedCheckpoints(raiseTimes(completeIfPublished(added))));
+            added = addRetainedData(addSavedCheckpoints(raiseTimes(added)));
             removeProgressRecords();
         } else if (added.getRecord().hasDataSaved()) {
             DataSaved saved = added.getRecord().getDataSaved();
@@ -167,24 +169,6 @@ final class RetainedJob {
         }
         sequences.add(sequence);
         recordsBySequence.put(sequence, added);
-    }
-
-    /** A job whose output is published has completed, but a partial repetition lacks its totals. */
-    private StateRecord completeIfPublished(StateRecord end) {
-        if (!sequencesBySlot.containsKey(FOUND_OUTPUT_SLOT)
-                || end.getRecord().getJobEnded().getState().equals(JobStates.COMPLETED)) {
-            return end;
-        }
-        StateRecord.Builder result = end.toBuilder();
-        result.getRecordBuilder()
-                .getJobEndedBuilder()
-                .setState(JobStates.COMPLETED)
-                .clearFailure()
-                .clearForecast()
-                .clearStages()
-                .clearCounters()
-                .clearRejectedRecordCount();
-        return result.build();
     }
 
     /** A replayed end has its data already, and lacks the records that it was built from. */
