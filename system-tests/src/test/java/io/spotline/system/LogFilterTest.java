@@ -11,8 +11,8 @@ class LogFilterTest {
     @Test
     void keepsTheLinesAfterAFailedWrite(@TempDir Path directory) throws Exception {
         Files.copy(Path.of("../bin/redact-output.sh"), directory.resolve("filter.sh"));
-        // The file size limit fails every write until the log is truncated. A filter can report
-        // the failure only at a later line, and the last "lost" can follow the truncation.
+        // The file size limit fails every write until the log is truncated.
+        // sed reports the failed write of an empty line, but not that of a short one.
         String script =
                 """
                 source filter.sh
@@ -22,12 +22,13 @@ class LogFilterTest {
                   ulimit -f 1
                   AWS_SECRET_ACCESS_KEY=example-secret
                   redact_output lock
-                  until [[ -s errors ]]; do ((SECONDS < 60)) || exit; echo lost; sleep 0.5; done
+                  echo
+                  until [[ -s errors ]]; do ((SECONDS < 60)) || exit; sleep 0.1; done
                   truncate --size 0 log
                   echo first
                   echo second example-secret
                 ) >>log 2>errors
-                flock lock grep -vx lost log
+                flock lock cat log
                 """;
 
         assertThat(Shell.runScript(directory, script)).isEqualTo("first\nsecond [redacted]\n");
