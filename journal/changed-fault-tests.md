@@ -36,3 +36,13 @@ A third reader (a model) compared these with 059e595, at f99ff7c1, without runni
 | `ResumeIT` | Stricter about stale reuse. One assertion is inverted, as docs/resume.md describes. |
 | `stallsOnFullFileSystemAndMovesTheWork` | Justified, but it no longer covers an empty file system that is too small, followed by a larger worker. Such a job now fails. |
 | `StoreOutageTest.publishesAfterStoreOutageAndRestart` | Justified. The outage starts after the decision, which now reads the parts. A new case has the old timing, without the restart and the cancellation. |
+
+The independent testers (models) of later fixes read those fixes' changes of tests, without running them. These are all that were not as strict or stricter:
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 93a8391a | The identity tests of `PieceCodecTest` | Wider, but weaker: they compared only divided with undivided output. a8449c62 added `CutVersionTest`, which asserts values. |
+| d6b2fd19 | `ResumeIT.functionThatReadsTheClockFailsTheSample` | Weaker: it did not check the refused resumption or the suggested `--rerun`. |
+| 38d4afb7 | The replacement of `stageWithAPartlyUnreadableConstantIsComparable` | Weaker: it tests a library's class instead of the job's own record, and missed a stale result. |
+| 12283ce5 | `endOfTenureDoesNotInterruptAPublication`, two proxies of `ObjectStoreContract`, `reportsAPossiblePublicationOnlyOnceTheManifestWasSent` | Weaker: no publication is asserted, the proxies bypass S3's own method, and no case fails after an applied PUT. |
+| 12283ce5 | The mutant `commit_protocol`, and the checker's `decode_retained_stages` | The mutant is easier to detect. The check accepts more retained stages, with a negative control. |

@@ -18,6 +18,15 @@
   Asking the members that stayed up fails if none did.
 - **Fix:** Each leader measures its offset from the store's clock with its first log write, as an interval, and logs it. A new leader whose estimate still depends on its system clock
   moves back by as much as its own interval lies ahead, if that exceeds 1 s. Only a recovered group moves forward, because a forward step of the store's clock would otherwise expire retained data.
-- **Cost:** One HEAD request per takeover, and a field in the decision log. If the store's clock steps back, a restart's downtime is omitted up to that step.
+- **Cost:** One HEAD request per takeover, and a field in the decision log.
 - **No fix possible:** If the store shares the stepped clock, as on one machine, a step during a restart leaves the same evidence as downtime.
 - **Test:** `ClockSkewTest.ignoresAForwardClockStepDuringARestart`, which was an expected failure. The checker now excuses 2 s of excess wall time after a step, instead of the whole step, and seed 15503 passes.
+
+## The store's clock steps
+
+An independent tester (a model) of that fix stepped only the store's clock, and found two regressions.
+
+- **Forward, then a recovery (fixed):** Retained data expired at once. While data is retained, the clock now advances only if it is behind a logged record.
+  A clock that is behind by less can lower a wall time after a store outage. Test: `ClockSkewTest.keepsRetainedDataAfterRecoveryWithAStoreClockThatIsAhead`.
+- **Backward, then a restart (open):** Wall time omits the downtime, up to the step. With two clocks, either can be the wrong one. The fix above stays, because trusting the
+  coordinator's clock expires data. Measuring the offset throughout a tenure would narrow the case; that was not tried. Test: `ClockSkewTest.countsDowntimeAfterABackwardStepOfTheStoreClock`.

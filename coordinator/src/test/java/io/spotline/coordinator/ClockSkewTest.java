@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall times across leaders whose system clocks differ. */
 class ClockSkewTest {
@@ -96,31 +97,71 @@ class ClockSkewTest {
         group.startAllMembers();
     }
 
+    private static String endRetainingJob(TestGroup group) throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getOptionsBuilder().setRetentionSeconds(3600);
+        StageGraph.Builder graph = request.getGraphBuilder();
+        graph.getStagesBuilder(0).getSourceBuilder().setRangeCount(1);
+        graph.addStages(graph.getStages(0).toBuilder().setOutputName("other"));
+        graph.addStageIdentitiesBuilder();
+        graph.addStageIdentitiesBuilder();
+        String jobId = group.submitJob(request);
+        try (ScriptedWorker worker =
+                ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
+            worker.completeTasks(1);
+            waitUntil(
+                    "a stage has completed",
+                    () ->
+                            group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
+                                    .body()
+                                    .contains("completed stage"));
+            group.cancelJob(jobId);
+            assertThat(group.waitForJobEnd(jobId).getRetainedUntilEpochSeconds()).isPositive();
+        }
+        return jobId;
+    }
+
+    @Test
+    void keepsRetainedDataAfterRecoveryWithAStoreClockThatIsAhead() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            double expirySeconds =
+                    group.getJob(endRetainingJob(group)).getRetainedUntilEpochSeconds();
+            group.store.clockOffset = Duration.ofHours(2);
+
+            restartOnSteppedClock(group, /* isRecovered= */ true, Duration.ZERO);
+
+            assertThat(group.getJob(group.submitJob("later")).getSubmittedEpochSeconds())
+                    .isLessThan(expirySeconds);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            "A backward step of the store's clock resembles a forward step of the leader's.")
+    void countsDowntimeAfterABackwardStepOfTheStoreClock() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            String jobId = group.submitJob("output");
+            long startNanos = System.nanoTime();
+            group.stopMember(0);
+            group.store.clockOffset = Duration.ofHours(-1);
+            waitUntil("the downtime is 8 s", () -> System.nanoTime() - startNanos > 8e9);
+            group.startAllMembers();
+
+            group.cancelJob(jobId);
+
+            assertThat(group.waitForJobEnd(jobId).getWallSeconds())
+                    .isGreaterThan((System.nanoTime() - startNanos) / 1e9 - 3);
+        }
+    }
+
     @Test
     void keepsRetainedDataUnderLeaderWhoseClockIsAhead() throws Exception {
         try (TestGroup group = new TestGroup(directory, 3)) {
             group.startAllMembers();
             int leader = group.findLeaderIndex();
-            SubmitRequest.Builder request = group.createRequest("output");
-            request.getOptionsBuilder().setRetentionSeconds(3600);
-            StageGraph.Builder graph = request.getGraphBuilder();
-            graph.getStagesBuilder(0).getSourceBuilder().setRangeCount(1);
-            graph.addStages(graph.getStages(0).toBuilder().setOutputName("other"));
-            graph.addStageIdentitiesBuilder();
-            graph.addStageIdentitiesBuilder();
-            String jobId = group.submitJob(request);
-            try (ScriptedWorker worker =
-                    ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
-                worker.completeTasks(1);
-                waitUntil(
-                        "a stage has completed",
-                        () ->
-                                group.callLeader("GET", "/v1/jobs/" + jobId + "/logs")
-                                        .body()
-                                        .contains("completed stage"));
-                group.cancelJob(jobId);
-                assertThat(group.waitForJobEnd(jobId).getRetainedUntilEpochSeconds()).isPositive();
-            }
+            String jobId = endRetainingJob(group);
             group.clockOffsetsByIndex.put((leader + 1) % 3, Duration.ofHours(2));
             group.clockOffsetsByIndex.put((leader + 2) % 3, Duration.ofHours(2));
 

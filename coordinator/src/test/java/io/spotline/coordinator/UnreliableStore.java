@@ -6,6 +6,8 @@ import io.spotline.storage.StoreUnavailableException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Creates clients of the directory store that fail on demand. */
@@ -14,6 +16,7 @@ final class UnreliableStore {
     volatile boolean refusesConditionalWrites;
     volatile boolean ignoresConditions;
     volatile int cutOffMemberIndex = -1;
+    volatile Duration clockOffset = Duration.ZERO;
 
     /** The number of conditional writes that are applied and then reported as failed. */
     final AtomicInteger lostReplyCount = new AtomicInteger();
@@ -61,6 +64,6 @@ final class UnreliableStore {
                 && lostReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
             throw new StoreUnavailableException(String.valueOf(arguments[0]), null);
         }
-        return result;
+        return result instanceof Instant time ? time.plus(clockOffset) : result;
     }
 }

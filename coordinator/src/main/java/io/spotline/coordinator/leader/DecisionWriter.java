@@ -86,7 +86,7 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
             clusterClock.correctOffset(
                     reading.measureOffset(clusterClock::estimateLeaderMicros),
                     last.entry().getLeaderClockOffset(),
-                    start.hasRestoredState());
+                    start.hasRestoredState() && clock.mayAdvanceByStoreClock(state));
         }
         clock.continuePreviousClock(state);
         lastEntry = lastEntry.replaceClockOffset(reading.measureOffset(clock::getNowMicros));

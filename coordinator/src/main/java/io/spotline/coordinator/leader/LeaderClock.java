@@ -23,19 +23,31 @@ final class LeaderClock {
      * it once, before the first record of the tenure.
      */
     synchronized void continuePreviousClock(MetadataState state) {
-        OptionalLong latestRecordMicros =
-                Stream.concat(
-                                state.getJobs().stream()
-                                        .filter(job -> !job.isEnded())
-                                        .map(job -> job.records().getLast().getRecord()),
-                                state.listRetainingEnds().stream())
-                        .mapToLong(MetadataRecord::getTimeMicros)
-                        .max();
+        OptionalLong latestRecordMicros = findLatestRecordMicros(state);
         if (latestRecordMicros.isPresent()) {
             startMicros +=
                     Math.max(latestRecordMicros.getAsLong(), clusterClock.estimateLeaderMicros())
                             - getNowMicros();
         }
+    }
+
+    /**
+     * The store's clock can be the wrong one, so it may expire retained data only if a record
+     * proves that this member's clock is behind.
+     */
+    boolean mayAdvanceByStoreClock(MetadataState state) {
+        return state.listRetainingEnds().isEmpty()
+                || clusterClock.estimateLeaderMicros() < findLatestRecordMicros(state).orElse(0);
+    }
+
+    private static OptionalLong findLatestRecordMicros(MetadataState state) {
+        return Stream.concat(
+                        state.getJobs().stream()
+                                .filter(job -> !job.isEnded())
+                                .map(job -> job.records().getLast().getRecord()),
+                        state.listRetainingEnds().stream())
+                .mapToLong(MetadataRecord::getTimeMicros)
+                .max();
     }
 
     long getNowMicros() {

@@ -102,17 +102,16 @@ public final class ClusterClock {
      * Corrects an estimate that still depends on the system clock, so that its {@code actual}
      * offset from the store's clock becomes the previous leader's {@code expected} one.
      *
-     * <p>The store's clock can step too, and an advance expires retained data. So the estimate
-     * advances only if {@code isRecovered}, when this member may never have seen the previous
-     * leader's clock.
+     * <p>The store's clock can step too, so {@code mayAdvance} is true only in a recovered group,
+     * whose members may never have seen the previous leader's clock.
      */
     public synchronized void correctOffset(
-            ClockOffset actual, ClockOffset expected, boolean isRecovered) {
+            ClockOffset actual, ClockOffset expected, boolean mayAdvance) {
         long leadMicros = actual.getMinMicros() - expected.getMaxMicros();
         long lagMicros = expected.getMinMicros() - actual.getMaxMicros();
         if (leadMicros > STORE_RESOLUTION_MICROS && !isCalibrated) {
             originMicros -= leadMicros;
-        } else if (lagMicros > STORE_RESOLUTION_MICROS && isRecovered) {
+        } else if (lagMicros > STORE_RESOLUTION_MICROS && mayAdvance) {
             originMicros = Math.max(originMicros, replayedOriginMicros) + lagMicros;
         }
     }
