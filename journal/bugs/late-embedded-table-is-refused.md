@@ -10,4 +10,5 @@
   On S3, each such task can transfer those 64 MiB. An independent tester (a model) of formats measured a file of 104 MB on four workers: without quotes it was
   transferred 15.7 times, against 5.3 in 0.3.0. With one value `"a,"` it was 39.9 times, because that closing quote could also open a field, and each
   split in the next 64 MiB then parses back to it. The rows are correct. The fix stays, because the earlier code failed on valid input.
-- Test: `CsvSplitsTest.splitsLateLongValueThatResemblesRows`, `findsAnOpeningQuoteAtABlockBoundary`, `splitsRowsWithoutQuotesBeyondTheRowLimit`
+- Test: `CsvSplitsTest.splitsLateLongValueThatResemblesRows`, `findsAnOpeningQuoteAtABlockBoundary`, `splitsRowsWithoutQuotesBeyondTheRowLimit`;
+  `readsRowsWithoutQuotesABoundedNumberOfTimes` is expected to fail, and no fix for it has been tried

@@ -13,7 +13,10 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputOptions;
 import io.spotline.execution.sink.LineFormat;
 import io.spotline.execution.sink.PartFileWriter;
+import io.spotline.protocol.message.InputSplit;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvSplitsTest {
     private record Pair(String a, String b) {}
@@ -146,8 +150,44 @@ class CsvSplitsTest {
         // The last quote could also open a value.
         String text = "a,b\n1,\"2,\"\n" + ("1," + "2".repeat(997) + "\n").repeat(rowCount);
 
-        assertThat(new InMemoryObject(text).readRecords(FORMAT, text.length() - 5000).size())
-                .isEqualTo(rowCount + 1);
+        ObservedObject object = new ObservedObject(text);
+
+        assertThat(object.readRecords(FORMAT, text.length() - 5000).size()).isEqualTo(rowCount + 1);
+        // The search ends at the row limit, before it reaches the second block.
+        assertThat(object.openedOffsets).doesNotContain((long) QuoteSearch.BLOCK_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail("Each split parses back to the last quote that can have opened a value")
+    void readsRowsWithoutQuotesABoundedNumberOfTimes() throws IOException {
+        String text = "a,b\n1,\"2,\"\n" + ("1," + "2".repeat(997) + "\n").repeat(20_000);
+        ObservedObject object = new ObservedObject(text);
+
+        object.readRecords(FORMAT, 1 << 20);
+
+        assertThat(object.readBytes).isLessThan(4L * text.length());
+    }
+
+    private static final class ObservedObject extends InMemoryObject {
+        final List<Long> openedOffsets = new ArrayList<>();
+        long readBytes;
+
+        ObservedObject(String text) {
+            super(text);
+        }
+
+        @Override
+        public InputStream openSource(InputSplit split, long offset) throws IOException {
+            openedOffsets.add(offset);
+            return new FilterInputStream(super.openSource(split, offset)) {
+                @Override
+                public int read(byte[] target, int targetOffset, int length) throws IOException {
+                    int byteCount = super.read(target, targetOffset, length);
+                    readBytes += Math.max(byteCount, 0);
+                    return byteCount;
+                }
+            };
+        }
     }
 
     @Test
