@@ -24,9 +24,8 @@ reason for a lookup's rerun. `ResumeIT` checks both. Multi-release jars needed o
 | Case | Fix, and why it reuses nothing stale | Tests in `StageEditTest` |
 | --- | --- | --- |
 | An operator is added, and the job's static initializer uses a library, or `define` logs | Only the initializer counts if `define` uses no library and shares no mutable static field with it. The second condition covers a list that the initializer gives a library and `define` fills. | `addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheInitializerUses` |
-| A stage reads an `ObjectMapper` | An unreadable object of a library counts as the library's static fields do: by the code, arguments and loaded files that can have produced it. That had been rejected because the code can read a file or a variable, which is [now recorded](resume-ignores-external-reads.md). Own code that reads a clock or a random source still reruns the stage. | `stageWithAnUnreadableLibraryObjectIsComparable`, `editOfTheOriginOfAnUnreadableObjectChangesTheIdentity`, `unreadableObjectThatCanHoldTheTimeIsNotComparable` |
 
-Both were also run with Jackson 2.18 and Logback on a cluster. An unreadable object of the JDK, such as a `Collator`, still reruns its stage.
+This was also run with Jackson 2.18 and Logback on a cluster.
 
 ## Open
 
@@ -34,3 +33,6 @@ An operator is added to a `define` that itself calls a library, which an earlier
 `StageEditTest.addedFilterKeepsTheIdentityOfAStageWhoseLibraryDefineCalls` is expected to fail.
 Comparing only the instructions that call the library was rejected and not built: any branch, loop or assignment in `define` can decide what those
 calls receive. A sound slice needs a data-flow analysis with aliasing.
+
+A stage that reads an `ObjectMapper` always runs again, because [its fix was reverted](resume-ignores-opaque-objects.md).
+`StageEditTest.stageWithAPartlyUnreadableConstantIsComparable` is expected to fail.

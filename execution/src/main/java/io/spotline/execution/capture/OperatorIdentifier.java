@@ -31,37 +31,30 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorIdentifier {
     private record ScopedType(Scope scope, Class<?> type) {}
 
-    private record DigestedField(Field field, ValueDigester digester) {}
-
     private final JobClasses classes;
-    private final ValueDigester exactDigester;
-    private final ValueDigester opaqueDigester;
+    private final ValueDigester digester;
     private final StaticFields staticFields;
     private final Code definition;
     // The part of the definition that can change a library's state.
     private final Code exposedDefinition;
-    private final boolean isDefineIsolated;
     private final TimeZone defaultZone = TimeZone.getDefault();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
-    private final Map<DigestedField, Digest> digestsByStaticField = new HashMap<>();
+    private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
     private final List<@Nullable Object> stageRoots = new ArrayList<>();
     private @Nullable Code pluginCode;
-    private int operatorCount;
 
     /** {@code operators} are all those of the job, whose {@code define} has returned. */
     public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators) {
         classes = new JobClasses(jobClass);
-        exactDigester =
+        digester =
                 new ValueDigester(
                         new ExactShapes(classes, type -> getCode(Scope.TASK, type).digest()));
-        opaqueDigester = new ValueDigester(new OpaqueLibraryShapes(classes, exactDigester));
         definition =
                 CodeDigester.digestDefinition(
                         classes, Scope.DEFINITION, /* includesInitializer= */ true);
         Code initializer = CodeDigester.digestInitializer(classes);
-        isDefineIsolated = DefineIsolation.isIsolated(classes, initializer);
         exposedDefinition =
-                isDefineIsolated
+                DefineIsolation.isIsolated(classes, initializer)
                         ? initializer
                         : CodeDigester.digestDefinition(
                                 classes,
@@ -69,16 +62,9 @@ public final class OperatorIdentifier {
                                 /* includesInitializer= */ true);
         Set<Class<?>> functionTypes = new HashSet<>();
         for (OperatorFunctions operator : operators) {
-            functionTypes.addAll(CapturedValues.findOwnTypes(exactDigester, operator));
+            functionTypes.addAll(CapturedValues.findOwnTypes(digester, operator));
         }
         staticFields = new StaticFields(classes, functionTypes);
-    }
-
-    /** Call for each operator of each stage, in their order. */
-    public OperatorIdentity identifyOperator(OperatorFunctions operator) {
-        operatorCount++;
-        OperatorIdentity identity = identifyOperator(operator, exactDigester);
-        return identity.isUnknown() ? identifyOperator(operator, opaqueDigester) : identity;
     }
 
     /**
@@ -88,21 +74,16 @@ public final class OperatorIdentifier {
     public OptionalLong digestAliasing() {
         List<@Nullable Object> roots = new ArrayList<>(stageRoots);
         stageRoots.clear();
-        OptionalLong digest = AliasDigester.digestAliasing(exactDigester, roots);
-        return digest.isPresent() ? digest : AliasDigester.digestAliasing(opaqueDigester, roots);
+        return AliasDigester.digestAliasing(digester, roots);
     }
 
-    private OperatorIdentity identifyOperator(OperatorFunctions operator, ValueDigester digester) {
-        Closure closure = new Closure(Scope.TASK, operator, digester, _ -> true);
+    /** Call for each operator of each stage, in their order. */
+    public OperatorIdentity identifyOperator(OperatorFunctions operator) {
+        Closure closure = new Closure(Scope.TASK, operator, _ -> true);
         long jarDigest = 0;
         boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {
-            closure =
-                    new Closure(
-                            Scope.TASK_WITH_LIBRARIES,
-                            operator,
-                            digester,
-                            selectUsedFields(closure));
+            closure = new Closure(Scope.TASK_WITH_LIBRARIES, operator, selectUsedFields(closure));
             closure.addCode(getPluginCode());
             if (definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
                 // The definition can have left any state in a library's static fields.
@@ -115,13 +96,6 @@ public final class OperatorIdentifier {
         if (closure.reach != Reach.OWN_CODE) {
             jarDigest += classes.getJarContent().digestEntries(closure.reach);
             closure.isUnknown |= !classes.getJarContent().isComplete();
-        }
-        if (digester.equals(opaqueDigester)) {
-            // Equal functions of one definition can capture different opaque objects.
-            jarDigest += isDefineIsolated ? 0 : operatorCount;
-            closure.isUnknown |=
-                    OpaqueLibraryShapes.isNondeterministic(closure.methods)
-                            || OpaqueLibraryShapes.isNondeterministic(exposedDefinition.methods());
         }
         if (!closure.isUnknown) {
             stageRoots.addAll(closure.listRootValues(operator));
@@ -166,7 +140,7 @@ public final class OperatorIdentifier {
         return pluginCode;
     }
 
-    private Digest digestStaticField(Field field, ValueDigester digester) {
+    private Digest digestStaticField(Field field) {
         // The initializer of a transient field must not run on the client.
         return Modifier.isTransient(field.getModifiers())
                         && field.getDeclaringClass() != classes.getJobClass()
@@ -183,8 +157,6 @@ public final class OperatorIdentifier {
         final Set<Field> fields = new HashSet<>();
         final Set<String> usedClassNames = new HashSet<>();
         final Set<String> readerNames = new HashSet<>();
-        final Set<MemberName> methods = new HashSet<>();
-        final ValueDigester digester;
         final Scope scope;
         final Predicate<Field> isUsed;
         Reach reach = Reach.OWN_CODE;
@@ -192,12 +164,7 @@ public final class OperatorIdentifier {
         long valueDigest;
         boolean isUnknown;
 
-        Closure(
-                Scope scope,
-                OperatorFunctions operator,
-                ValueDigester digester,
-                Predicate<Field> isUsed) {
-            this.digester = digester;
+        Closure(Scope scope, OperatorFunctions operator, Predicate<Field> isUsed) {
             this.scope = scope;
             this.isUsed = isUsed;
             HashStream64 hash = Hashing.xxh3_64().hashStream();
@@ -230,7 +197,6 @@ public final class OperatorIdentifier {
 
         void addCode(Code code) {
             codeDigest += code.digest();
-            methods.addAll(code.methods());
             addReaders(code);
             reach = reach.includeReach(code.reach());
             usedClassNames.addAll(code.usedClassNames());
@@ -257,8 +223,7 @@ public final class OperatorIdentifier {
             HashStream64 hash = Hashing.xxh3_64().hashStream().putString(field.toString());
             addValue(
                     digestsByStaticField.computeIfAbsent(
-                            new DigestedField(field, digester),
-                            _ -> digestStaticField(field, digester)),
+                            field, OperatorIdentifier.this::digestStaticField),
                     hash);
             valueDigest += hash.getAsLong();
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the static fields that an object's methods can read, from the job's own bytecode. */
 final class StaticFields {
     static final String DEFINE_DESCRIPTOR = "(Lio/spotline/api/Pipeline;)V";
-    static final Pattern RANDOM_SOURCE =
+    private static final Pattern RANDOM_SOURCE =
             Pattern.compile(
                     "java\\.(util\\.(Splittable)?Random\\.<init>\\(\\)|lang\\.(Strict)?Math\\.random"
                             + "|util\\.concurrent\\.ThreadLocalRandom\\.current|util\\.UUID\\.randomUUID"

@@ -431,23 +431,23 @@ class StageEditTest {
         assertThat(edited.get(7)).isNotEqualTo(original.get(7));
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"OFFSET + com.vendor.library.Library.getValue()", "(int) MAPPER.option"})
-    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheInitializerUses(String key)
-            throws Exception {
+    @Test
+    void addedFilterKeepsTheIdentityOfAStageWhoseLibraryTheInitializerUses() throws Exception {
         checkAddedFilterKeepsFirstStage(
                 listLoggerDeclarations().getFirst()
                         + "static final long OFFSET = com.vendor.library.Library.getValue();"
                         + "static final Mapper MAPPER = new Mapper(1);",
                 "LOG.info(\"offset \" + OFFSET);",
-                key);
+                "OFFSET + com.vendor.library.Library.getValue()");
     }
 
     @Test
     @ExpectedToFail("All bytecode of define counts once it calls a library")
     void addedFilterKeepsTheIdentityOfAStageWhoseLibraryDefineCalls() throws Exception {
-        checkAddedFilterKeepsFirstStage("", "var mapper = new Mapper(1);", "(int) mapper.option");
+        checkAddedFilterKeepsFirstStage(
+                "",
+                "com.vendor.library.Library.setting = 1;",
+                "com.vendor.library.Library.getValue()");
     }
 
     private void checkAddedFilterKeepsFirstStage(String members, String setup, String key)
@@ -463,17 +463,15 @@ class StageEditTest {
                 .startsWith(original);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "static final Mapper mapper = new Mapper(1);, ''",
-        "'', var mapper = new Mapper(1);"
-    })
-    void stageWithAnUnreadableLibraryObjectIsComparable(String members, String setup)
-            throws Exception {
+    @Test
+    @ExpectedToFail("Nothing proves that an unreadable field is only a cache")
+    void stageWithAPartlyUnreadableConstantIsComparable() throws Exception {
         checkEditKeepsFirstStage(
-                members,
-                setup
-                        + "pipeline.range(1).keyByLong(_ -> (int) mapper.option).getValues().writeText(\"out\", _ -> \"EDIT\");");
+                "static final Mapper MAPPER = new Mapper(1);",
+                """
+                pipeline.range(1).keyByLong(_ -> (int) MAPPER.option).getValues()
+                        .writeText("out", _ -> "EDIT");
+                """);
     }
 
     @ParameterizedTest
@@ -489,19 +487,28 @@ class StageEditTest {
                     static final Mapper mapper = new Mapper(new Object() { public int getLimit() { return EDIT; } }); | ''
                     '' | var mapper = new Mapper((IntSupplier) () -> EDIT);
                     """)
-    void editOfTheOriginOfAnUnreadableObjectChangesTheIdentity(String members, String setup)
+    void editOfTheOriginOfAnUnreadableObjectPreventsReuse(String members, String setup)
             throws Exception {
-        editChangesTheIdentityOfAComparableStage(members, setup, "mapper.option");
+        checkEditPreventsReuse(
+                members,
+                setup + "pipeline.range(1).writeText(\"out\", _ -> \"\" + mapper.option);");
     }
 
-    @Test
-    void operatorsWithDifferentUnreadableObjectsDiffer() throws Exception {
-        String definition =
-                "for (var mapper : List.of(new Mapper(1), new Mapper(2))) pipeline.range(1).keyByLong(_ -> (int) mapper.option).getValues().writeText(\"out\" + mapper.option, _ -> \"EDIT\");";
-
-        assertThat(identifyStages("", definition, ""))
-                .hasSize(4)
-                .satisfies(stages -> assertThat(stages.get(0)).isNotIn(stages.subList(1, 4)));
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    static final List<Integer> LIST = new ArrayList<>(); | LIST | LIST.add(EDIT);
+                    static class Holder { static final int[] CELL = {0}; } | Holder.CELL | Holder.CELL[0] = EDIT;
+                    static int limit; | (IntSupplier) () -> limit | limit = EDIT;
+                    """)
+    void editOfAValueThatTheInitializerGaveALibraryChangesTheIdentity(
+            String members, String value, String setup) throws Exception {
+        editChangesTheIdentityOfAComparableStage(
+                members + "static { com.vendor.library.Library.callback = %s; }".formatted(value),
+                setup,
+                "com.vendor.library.Library.getValue()");
     }
 
     @ParameterizedTest
@@ -515,6 +522,16 @@ class StageEditTest {
                                 .getFirst()
                                 .getUnknownOperatorName())
                 .isNotEmpty();
+    }
+
+    @Test
+    void editOfAnArrayWithAnUnreadableElementPreventsReuse() throws Exception {
+        checkEditPreventsReuse(
+                "record Column(int width, Object collator) {}",
+                """
+                Column[] columns = {new Column(EDIT, java.text.Collator.getInstance())};
+                pipeline.range(1).writeText("out", _ -> "" + columns[0].width());
+                """);
     }
 
     @Test
