@@ -383,7 +383,10 @@ public final class JvmAllocator {
             return;
         }
         Comparator<WorkerState> sizeOrder =
-                Comparator.comparing((WorkerState worker) -> !canHoldCommand(worker, recipient))
+                Comparator.comparing(
+                                (WorkerState worker) ->
+                                        hasMoreUrgentCommand(worker, donor, recipient))
+                        .thenComparing(worker -> !canHoldCommand(worker, recipient))
                         .thenComparing(worker -> canHoldCommand(worker, donor));
         long restartingCount = countRestartingWorkers();
         double restartingLimit = MAX_RESTARTING_FRACTION * membersByWorkerId.size();
@@ -436,6 +439,7 @@ public final class JvmAllocator {
             boolean outranksDonor = rankedGroups.indexOf(group) < rankedGroups.indexOf(donor);
             for (WorkerState worker : donor.workers) {
                 if (fleet.mayRunStage(worker, stage.get())
+                        && !hasMoreUrgentCommand(worker, donor, group)
                         && (outranksDonor || !isEssential(worker, donor))) {
                     if (prepareMove(worker, donor, group)) {
                         moveWorker(worker, donor, group);
@@ -449,7 +453,7 @@ public final class JvmAllocator {
 
     /**
      * Exchanges a worker that is too small for the commands of {@code group} for a large one that
-     * no command uses.
+     * no command of the same or a higher priority uses.
      */
     private void exchangeSmallWorker(Group group, List<Group> rankedGroups) {
         Optional<WorkerState> smallWorker =
@@ -462,7 +466,8 @@ public final class JvmAllocator {
         for (Group donor : rankedGroups.reversed()) {
             for (WorkerState worker : donor.workers) {
                 if (canHoldCommand(worker, group)
-                        && !canHoldCommand(worker, donor)
+                        && (!canHoldCommand(worker, donor)
+                                || hasMoreUrgentCommand(worker, group, donor))
                         && !hasFailedAnyJob(worker)
                         && donor.getPriority() <= group.getPriority()) {
                     if (prepareMove(worker, donor, group)) {
@@ -486,6 +491,30 @@ public final class JvmAllocator {
 
     private static boolean canHoldCommand(WorkerState worker, Group group) {
         return streamActiveCommands(group.jobs).anyMatch(worker::canHoldTask);
+    }
+
+    private static boolean hasMoreUrgentCommand(WorkerState worker, Group group, Group otherGroup) {
+        return findCommandPriority(worker, group) > findCommandPriority(worker, otherGroup);
+    }
+
+    /**
+     * Returns the highest priority among the commands of {@code group} that run on {@code worker},
+     * or are runnable and fit on it. Suspended jobs do not count.
+     */
+    private static long findCommandPriority(WorkerState worker, Group group) {
+        return streamActiveCommands(group.jobs)
+                .filter(stage -> stage.job.awaitedJob == null && worker.canHoldTask(stage))
+                .filter(
+                        stage ->
+                                !stage.lineage.runnableRanks.isEmpty() || hasAttempt(worker, stage))
+                .mapToLong(stage -> stage.job.getPriority())
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    private static boolean hasAttempt(WorkerState worker, StageRun stage) {
+        return worker.attemptsById.values().stream()
+                .anyMatch(attempt -> attempt.task.stage == stage);
     }
 
     private long countEligibleWorkers(Group group, StageRun stage) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker's id is its machine's number, plus {@link #ID_STEP} for each restart. */
@@ -49,7 +50,7 @@ class DedicatedJvmTest {
     private void registerWorker(long workerId, long ownerId, ProcessCrash.Builder crash) {
         ownerIdsByWorkerId.put(workerId, ownerId);
         Registration.Builder registration =
-                cluster.createRegistration(workerId, workerId % ID_STEP == LARGE_MACHINE ? 4 : 1)
+                cluster.createRegistration(workerId, workerId % ID_STEP >= LARGE_MACHINE ? 4 : 1)
                         .setMachineId("machine-" + workerId % ID_STEP)
                         .setJvmOwnerJobId(ownerId);
         if (workerId > ID_STEP) {
@@ -319,6 +320,62 @@ class DedicatedJvmTest {
 
         assertThat(countWorkers(0)).isEqualTo(4);
         assertThat(listLeases(OLD_JOB_ID).isEmpty()).isNotEqualTo(hasLargeWorker);
+    }
+
+    /** Both jobs run commands that fit on two of the four workers. The new one is dedicated. */
+    private void startCompetingCommands(int newPriority, int newTaskCount) {
+        for (long workerId : List.of(1L, 2L, LARGE_MACHINE, LARGE_MACHINE + 1)) {
+            registerWorker(workerId, 0, ProcessCrash.newBuilder());
+        }
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        submitJob(OLD_JOB_ID, 0, 100);
+        submitJob(NEW_JOB_ID, newPriority, newTaskCount);
+        requestJvm(NEW_JOB_ID);
+        finishCommandsOfOldJob();
+    }
+
+    private void finishCommandsOfOldJob() {
+        for (int round = 0; round < 4; round++) {
+            listLeases(OLD_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
+            applyAssignments();
+        }
+    }
+
+    private long countBusyWorkers(long jobId) {
+        return listLeases(jobId).stream().map(Lease::workerId).distinct().count();
+    }
+
+    @ParameterizedTest(name = "priority={0}, taskCount={1}")
+    @CsvSource({"10, 100, 2", "10, 1, 1", "0, 100, 1", "-10, 100, 0"})
+    void dividesLargeWorkersByPriority(int priority, int taskCount, int expectedWorkerCount) {
+        startCompetingCommands(priority, taskCount);
+        int previousRestartCount = restartCount;
+
+        finishCommandsOfOldJob();
+
+        assertThat(countBusyWorkers(NEW_JOB_ID)).isEqualTo(expectedWorkerCount);
+        assertThat(countBusyWorkers(OLD_JOB_ID)).isEqualTo(2 - expectedWorkerCount);
+        assertThat(restartCount).isEqualTo(previousRestartCount);
+    }
+
+    @Test
+    void exchangesEachSmallWorkerForALargeOneOfALowerPriority() {
+        registerWorker(LARGE_MACHINE, 0, ProcessCrash.newBuilder());
+        registerWorker(LARGE_MACHINE + 1, 0, ProcessCrash.newBuilder());
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        submitJob(OLD_JOB_ID, 0, 100);
+        submitJob(NEW_JOB_ID, 10, 100);
+        registerWorker(1, NEW_JOB_ID, ProcessCrash.newBuilder());
+        registerWorker(2, NEW_JOB_ID, ProcessCrash.newBuilder());
+        applyAssignments();
+
+        finishCommandsOfOldJob();
+        listLeases(NEW_JOB_ID).forEach(lease -> cluster.finishTask(lease, 1));
+        applyAssignments();
+
+        assertThat(countBusyWorkers(NEW_JOB_ID)).isEqualTo(2);
+        assertThat(listLeases(OLD_JOB_ID)).isEmpty();
+        assertThat(restartCount).isEqualTo(4);
     }
 
     private void endAttempts(long jobId) {
