@@ -9,3 +9,8 @@ Found by a review of the promises: the documents said both this, and that a fail
 - **Cost:** at most two records and 100 kB per second. The copies since the last record are forgotten, as are the cheapest ones beyond 1 MiB of entries per stage.
 - **Tests:** `StoreCopySimulationTest.storeCopiesSurviveTheLossOfTheFleetAndTheLeader`, for partitions, runs and pieces, and `StoreCopyIT.newLeaderRestoresTheCopies`.
   The former replaces a test which asserted that nothing is restored.
+
+An independent tester (a model) of the scheduler then found `restored_partition_count` at 0 after such restores, because `InheritedStoreCopies` did not count them.
+It does now, and both tests assert the count.
+
+A review found that the integration test could kill the leader before the record was committed. It now waits for a later accounting record first. That failure was not reproduced.

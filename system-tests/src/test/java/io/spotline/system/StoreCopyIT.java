@@ -18,6 +18,12 @@ import org.junit.jupiter.api.Test;
 class StoreCopyIT extends WorkerFaultFixture {
     private static final int NUMBER_COUNT = 200;
 
+    /**
+     * Exceeds the lag of a report's wall time, 2 s, plus the interval between records of store
+     * copies, 0.5 s.
+     */
+    private static final double RECORD_DELAY_SECONDS = 3;
+
     private String jobId;
     private List<String> earlyNumbers;
 
@@ -46,6 +52,19 @@ class StoreCopyIT extends WorkerFaultFixture {
         return cluster.store.listObjects("s3://" + LocalCluster.BUCKET_NAME + "/").stream()
                 .filter(object -> object.uri().contains("/checkpoints/" + jobId + "/0/copy-"))
                 .toList();
+    }
+
+    /**
+     * Waits until the record of the finished uploads is committed. Records are committed in order,
+     * so a later accounting record implies it.
+     */
+    private void awaitReplicatedCopyRecord() throws Exception {
+        double minWallSeconds =
+                cluster.client.getJob(jobId).getWallSeconds() + RECORD_DELAY_SECONDS;
+        cluster.awaitReport(
+                jobId,
+                "accounted_wall_seconds exceeds " + minWallSeconds,
+                job -> job.getAccountedWallSeconds() > minWallSeconds);
     }
 
     private JobReport finishOnNewWorkers() throws Exception {
@@ -79,9 +98,13 @@ class StoreCopyIT extends WorkerFaultFixture {
 
     @Test
     void newLeaderRestoresTheCopies() throws Exception {
+        awaitReplicatedCopyRecord();
         cluster.revokeLeader(List.of());
 
-        assertThat(finishOnNewWorkers().getLeaderChangeCount()).isPositive();
+        JobReport report = finishOnNewWorkers();
+
+        assertThat(report.getLeaderChangeCount()).isPositive();
+        assertThat(report.getRestoredPartitionCount()).isPositive();
         List<String> numbers = readFinishedNumbers();
         assertThat(earlyNumbers).anyMatch(number -> Collections.frequency(numbers, number) == 1);
     }

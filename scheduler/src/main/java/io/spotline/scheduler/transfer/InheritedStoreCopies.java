@@ -154,6 +154,10 @@ public final class InheritedStoreCopies {
     public void finishRestore(TransferFinished result) {
         Restore restore = Objects.requireNonNull(restoresById.remove(result.getTransferId()));
         Entry entry = restore.entry;
+        Partition file = findFile(entry);
+        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED && file != null) {
+            CheckpointTransfers.countRestore(file);
+        }
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_FAILED
                 && entry.failureCount + 1 < MAX_FAILURE_COUNT) {
             fleet.startBackoff(restore.worker, outbox.getNowMicros());

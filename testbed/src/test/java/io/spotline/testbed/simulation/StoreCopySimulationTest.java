@@ -133,6 +133,8 @@ class StoreCopySimulationTest {
                 runJob(createJob(kind, SMALL_OUTPUT_BYTES), PolicyKind.ADAPTIVE, events);
 
         assertThat(result.report().getLeaderChangeCount()).isEqualTo(1);
+        assertThat(result.report().getRestoredPartitionCount()).isPositive();
+        assertThat(result.report().getRestoredBytes()).isPositive();
         assertThat(computeWorkFactor(result)).isLessThan(1.2);
         assertThat(result.report().getComputeSeconds() / WORK_SECONDS)
                 .isCloseTo(computeWorkFactor(result), within(0.1));
