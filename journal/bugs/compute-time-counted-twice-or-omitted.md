@@ -21,6 +21,10 @@ instead of 85 s on four slots. Taking back the whole write-off would omit result
 registration's slot periods since then bound the write-off (`keepsTheTimeOfASilentWorkersResultThatAnotherHasReplaced`). A reported compute time never decreases, so later work absorbs the excess first.
 For a worker that never returns, no process knows the true time.
 
+**Open: near a job's end, too little work follows to absorb that excess** (`removesTheIdleTimeOfASilentWorkerFromTheComputeTime`). An independent tester (a model) of the scheduler saw 4.67 s instead of 2.59 s.
+A lower final value would break the promise that times never decrease. Counting running attempts only up to their worker's last report is not sufficient, because the write-off at the loss raises the value too.
+No fix was tried.
+
 **Open: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`). The leader had not heard of their start, so it cannot tell them
 from leases that never ran. A wait for the worker timeout would cover only short partitions, and delay each failure and cancellation. It was not tried.
 

@@ -75,6 +75,18 @@ class ComputeAccountingTest {
     }
 
     @Test
+    @ExpectedToFail("The compute time never decreases, and has counted the attempt until the loss.")
+    void removesTheIdleTimeOfASilentWorkerFromTheComputeTime() {
+        // Each report and each accounting record raises the compute time's high-water mark.
+        cluster.createReport();
+        cluster.removeWorker(1);
+
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(17)));
+
+        assertThat(cluster.createReport().getComputeSeconds()).isCloseTo(17, within(0.1));
+    }
+
+    @Test
     void keepsTheTimeOfASilentWorkersResultThatAnotherHasReplaced() {
         cluster.removeWorker(1);
         cluster.addWorker(2, 1);
