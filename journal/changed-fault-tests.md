@@ -42,7 +42,7 @@ The independent testers (models) of later fixes read those fixes' changes of tes
 | Commit | Test | Verdict |
 | --- | --- | --- |
 | 93a8391a | The identity tests of `PieceCodecTest` | Wider, but weaker: they compared only divided with undivided output. a8449c62 added `CutVersionTest`, which asserts values. |
-| d6b2fd19 | `ResumeIT.functionThatReadsTheClockFailsTheSample` | Weaker: it did not check the refused resumption or the suggested `--rerun`. |
+| d6b2fd19 | `ResumeIT.functionThatReadsTheClockFailsTheSample` | Weaker: it did not check the refused resumption or the suggested `--rerun`. Both are restored. |
 | 38d4afb7 | The replacement of `stageWithAPartlyUnreadableConstantIsComparable` | Weaker: it tests a library's class instead of the job's own record, and missed a stale result. |
-| 12283ce5 | `endOfTenureDoesNotInterruptAPublication`, two proxies of `ObjectStoreContract`, `reportsAPossiblePublicationOnlyOnceTheManifestWasSent` | Weaker: no publication is asserted, the proxies bypass S3's own method, and no case fails after an applied PUT. |
+| 12283ce5 | `endOfTenureDoesNotInterruptAPublication`, two proxies of `ObjectStoreContract`, `reportsAPossiblePublicationOnlyOnceTheManifestWasSent` | Weaker: no publication is asserted, the proxies bypass S3's own method, and no case fails after an applied PUT. dfb077dc tightened them. |
 | 12283ce5 | The mutant `commit_protocol`, and the checker's `decode_retained_stages` | The mutant is easier to detect. The check accepts more retained stages, with a negative control. |

@@ -413,13 +413,19 @@ class ResumeIT {
                         ResumableJob.FIX,
                         "31 * number",
                         "31 * number + System.currentTimeMillis()");
+        JobReport previous = completeRetainedJob(jar);
 
-        String jobId =
-                fixture.submitJob(jar, createResumeOptions(completeRetainedJob(jar)), Map.of());
+        String jobId = fixture.submitJob(jar, createResumeOptions(previous), Map.of());
 
-        assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+        JobReport stale = cluster.awaitState(jobId, JobStates.FAILED);
+        assertThat(stale.getFailure().getMessage())
                 .contains("gave other records")
                 .endsWith("--rerun 0");
+        assertThatThrownBy(() -> fixture.submitJob(jar, createResumeOptions(stale), Map.of()))
+                .hasMessageContaining("resume job " + previous.getJobId());
+        cluster.awaitState(
+                fixture.submitJob(jar, createResumeOptions(previous, "0"), Map.of()),
+                JobStates.COMPLETED);
     }
 
     @Test
