@@ -134,8 +134,12 @@ class BackupRestoreTest extends SingleMemberFixture {
     @Test
     void repeatedJobPublishesAgainIfItsOutputIsDeleted() throws Exception {
         String jobId = restorePublishedJob();
-        LocalFiles.deleteTree(directory.resolve("output"));
-        completeJob(jobId);
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(1);
+            LocalFiles.deleteTree(directory.resolve("output"));
+            worker.completeTasks(1);
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
 
         assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
     }

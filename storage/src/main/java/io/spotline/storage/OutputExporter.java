@@ -244,7 +244,9 @@ public final class OutputExporter {
         String uri = prefix + file.path();
         try {
             while (true) {
-                boolean isCreated = store.copyObject(source, uri);
+                // A copy onto a damaged file fails if another process deletes that file meanwhile.
+                boolean isCreated =
+                        store.findObject(uri).isEmpty() && store.copyObject(source, uri);
                 ObjectInfo copy = store.findObject(uri).orElse(null);
                 if (isIntactCopy(copy, file)) {
                     break;

@@ -223,6 +223,26 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
+    default void deletesAnEditedFileBeforeItsConditionalCopy() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        getStore().putBytes(getBaseUri() + "plain/counts/part-00001.tsv", new byte[1]);
+        List<Object> copyResults = new CopyOnWriteArrayList<>();
+
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    Object result = invokeStore(method, arguments);
+                    if (method.getName().equals("copyObject")) {
+                        copyResults.add(result);
+                    }
+                    return result;
+                });
+
+        // A refused copy is an error if a concurrent export then deletes the edited file.
+        assertThat(copyResults).containsExactly(true);
+    }
+
+    @Test
     default void keepsOlderVersionsOfAReplacedCopy() throws IOException {
         commitOutput("out", 1);
         exportOutput("out", "plain");
