@@ -29,10 +29,15 @@ import java.util.stream.Stream;
  * value, a program's shared libraries, a script's text and modules, and a data file's indexes.
  */
 final class ProgramDependencies {
-    /** A larger file that a word only leads to counts by its size and change time. */
+    /** A larger file that a word only leads to counts by its real path, size and change time. */
     private static final long MAX_DEPENDENCY_BYTES = 256 << 20;
 
     private static final int MAX_SCRIPT_BYTES = 1 << 20;
+    private static final Pattern INTERPRETED_FILE =
+            Pattern.compile(
+                    "(?:\\b(?:(?:ba|da|k|z)?sh|source|python[\\d.]*|perl|Rscript|ruby|node|g?awk)|(?<!\\S)\\.)"
+                            + "(?=(?:\\s+-\\S+)*+\\s+['\"]?(?:\\./)?([\\w.-]+))");
+    private static final String ELF_MAGIC = "\177ELF";
     private static final Pattern SCRIPT_NAME =
             Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|js|awk)");
     private static final Pattern OWN_LOCATION =
@@ -59,6 +64,8 @@ final class ProgramDependencies {
     private static final FileCache<List<Path>> DIRECTORY_ENTRIES = new FileCache<>();
     private static final FileCache<Map<String, List<String>>> WORDS_BY_SCRIPT_TEXT =
             new FileCache<>();
+    private static final Map<Map<String, Object>, List<String>> LIBRARIES_BY_ATTRIBUTES =
+            new ConcurrentHashMap<>();
 
     private final HashStream64 hash = Hashing.xxh3_64().hashStream();
     private final Set<String> visitedWords = new HashSet<>();
@@ -107,6 +114,7 @@ final class ProgramDependencies {
         try {
             if (visitedWords.size() > 1 && Files.size(path) > MAX_DEPENDENCY_BYTES) {
                 hash.putLong(Files.size(path))
+                        .putString(path.toRealPath().toString())
                         .putString(Files.getAttribute(path, "unix:ctime").toString());
             } else {
                 hash.putLong(FileDigests.digestFile(path));
@@ -158,7 +166,7 @@ final class ProgramDependencies {
 
     private static List<String> readWords(Path file) throws IOException {
         String text = readText(file, MAX_SCRIPT_BYTES);
-        if (text.startsWith("\177ELF")) {
+        if (text.startsWith(ELF_MAGIC)) {
             return listLibraries(file);
         }
         if (isScript(file)) {
@@ -196,8 +204,18 @@ final class ProgramDependencies {
         }
     }
 
-    /** Returns the words of the scripts under {@code directory}, without the scripts themselves. */
-    static List<String> listSideScriptWords(Path directory) throws IOException {
+    /**
+     * Returns the words of the scripts under {@code directory}, and the libraries of its binaries.
+     */
+    static List<String> listSideScriptWords(Path directory, List<String> arguments)
+            throws IOException {
+        // In "bash run", the script needs neither an extension nor a shebang.
+        List<String> scriptNames =
+                INTERPRETED_FILE
+                        .matcher(String.join(" ", arguments))
+                        .results()
+                        .map(match -> match.group(1))
+                        .toList();
         Map<String, List<String>> wordsByText =
                 WORDS_BY_SCRIPT_TEXT.getValue(
                         PATH_DIRECTORIES.stream().filter(Files::isDirectory).toList(),
@@ -205,7 +223,9 @@ final class ProgramDependencies {
         List<String> words = new ArrayList<>();
         try (Stream<Path> files = Files.walk(directory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                if (isScript(file)) {
+                if (readText(file, ELF_MAGIC.length()).equals(ELF_MAGIC)) {
+                    words.addAll(listInstalledLibraries(file, directory.toRealPath()));
+                } else if (isScript(file) || scriptNames.contains(getFileName(file))) {
                     words.addAll(
                             wordsByText.computeIfAbsent(
                                     readText(file, MAX_SCRIPT_BYTES),
@@ -214,6 +234,27 @@ final class ProgramDependencies {
             }
         }
         return words;
+    }
+
+    /** Omits the libraries in {@code workingDirectory}, which are side files too. */
+    private static List<String> listInstalledLibraries(Path binary, Path workingDirectory) {
+        try {
+            // Each command has its own hard link, which changes the path and the ctime.
+            Map<String, Object> attributes =
+                    Files.readAttributes(binary, "fileKey,size,lastModifiedTime");
+            List<String> libraries = LIBRARIES_BY_ATTRIBUTES.get(attributes);
+            if (libraries == null) {
+                libraries =
+                        listLibraries(binary).stream()
+                                .filter(library -> !library.startsWith(workingDirectory + "/"))
+                                .toList();
+                LIBRARIES_BY_ATTRIBUTES.put(attributes, libraries);
+            }
+            return libraries;
+        } catch (IOException _) {
+            // A directory prevents reuse, and the command still runs.
+            return List.of(workingDirectory.toString());
+        }
     }
 
     private static boolean isScript(Path file) throws IOException {

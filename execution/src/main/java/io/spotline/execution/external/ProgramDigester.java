@@ -33,7 +33,8 @@ public final class ProgramDigester {
                     .map(Pattern::compile)
                     .toList();
 
-    private static final Pattern ABSOLUTE_PATH = Pattern.compile("/[^\\s|&;'\"]{1,1000}");
+    /** A secret can follow a list separator or a question mark. */
+    private static final Pattern ABSOLUTE_PATH = Pattern.compile("/[^\\s|&;,:?'\"]{1,1000}");
 
     /**
      * Matches the syntax of shells, and that of os.environ["NAME"], getenv("NAME") and the like.
@@ -46,16 +47,35 @@ public final class ProgramDigester {
     private static final Pattern VARIABLE_WORD =
             Pattern.compile("\\$(?!(_|PWD|OLDPWD|SHLVL|PATH|TMPDIR)$)[A-Za-z_]\\w*");
 
-    private static final Pattern ARITHMETIC = Pattern.compile("\\$\\(\\((.*?)\\)\\)");
+    private static final Pattern ARITHMETIC =
+            Pattern.compile("\\(\\(.*?\\)\\)|(?<=\\blet\\s)[^;\\n]*");
+
+    /**
+     * Captures the value in ${NAME:-value} by lookahead, because it can contain another default.
+     */
+    private static final Pattern DEFAULT_VALUE =
+            Pattern.compile("\\$\\{[\\w@*]+:?[-=+](?=([^}]*))");
+
+    /** Captures the directory before an absolute path's first wildcard, brace or substitution. */
+    private static final Pattern EXPANDED_PATH =
+            Pattern.compile("^(/[^*?\\[{$]*/)[^/\\s|&;<>:,*?\\[{$]*+[*?\\[{$]");
+
+    /** Elsewhere, a tilde without a slash is usually an operator of awk, Perl or R. */
+    private static final Pattern BARE_TILDE =
+            Pattern.compile("(?<=\\b(?:cd|pushd) )~(?![\\w/])|(?<=\\w=)~(?=[;\\n]|$)");
+
+    /** In awk's $5 ~/,/, a split at the list separator would yield the home directory. */
+    private static final Pattern MATCH_OPERATOR = Pattern.compile("~(?=/[,=])");
 
     private ProgramDigester() {}
 
     /**
-     * Returns what the scripts among the side files in {@code workingDirectory} name, as further
-     * arguments for {@link #digestPrograms}.
+     * Returns what the scripts and binaries among the side files in {@code workingDirectory} name,
+     * as further arguments for {@link #digestPrograms}.
      */
-    public static List<String> listSideScriptWords(Path workingDirectory) throws IOException {
-        return ProgramDependencies.listSideScriptWords(workingDirectory);
+    public static List<String> listSideScriptWords(Path workingDirectory, List<String> arguments)
+            throws IOException {
+        return ProgramDependencies.listSideScriptWords(workingDirectory, arguments);
     }
 
     /**
@@ -95,6 +115,12 @@ public final class ProgramDigester {
     /** Returns each variable as {@code $NAME}. */
     static Stream<String> splitWords(String argument) {
         String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
+        text = MATCH_OPERATOR.matcher(text).replaceAll(" ");
+        text = BARE_TILDE.matcher(text).replaceAll("~/");
+        Stream<String> texts =
+                Stream.concat(
+                        Stream.of(text),
+                        DEFAULT_VALUE.matcher(text).results().map(match -> match.group(1)));
         // In arithmetic, a variable needs no dollar sign.
         String withDollarSigns =
                 ARITHMETIC
@@ -102,7 +128,7 @@ public final class ProgramDigester {
                         .replaceAll(
                                 match ->
                                         Matcher.quoteReplacement(
-                                                match.group(1).replaceAll("\\w+", " \\$$0 ")));
+                                                match.group().replaceAll("\\w+", " \\$$0 ")));
         return Stream.concat(
                         Stream.concat(
                                 Stream.of(argument),
@@ -110,9 +136,7 @@ public final class ProgramDigester {
                                         .matcher(withDollarSigns)
                                         .results()
                                         .map(match -> "$" + match.group(1))),
-                        WORD_PATTERNS.stream()
-                                .flatMap(pattern -> pattern.matcher(text).results())
-                                .map(MatchResult::group))
+                        texts.flatMap(ProgramDigester::matchWords))
                 // An option can precede a path without a separator, as in -f/path.
                 .flatMap(
                         word ->
@@ -123,6 +147,20 @@ public final class ProgramDigester {
                         word ->
                                 word.startsWith("~/")
                                         ? System.getenv("HOME") + word.substring(1)
-                                        : word);
+                                        : word)
+                .flatMap(
+                        word ->
+                                Stream.concat(
+                                        Stream.of(word),
+                                        EXPANDED_PATH
+                                                .matcher(word)
+                                                .results()
+                                                .map(match -> match.group(1))));
+    }
+
+    private static Stream<String> matchWords(String text) {
+        return WORD_PATTERNS.stream()
+                .flatMap(pattern -> pattern.matcher(text).results())
+                .map(MatchResult::group);
     }
 }

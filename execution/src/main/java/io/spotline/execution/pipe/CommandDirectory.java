@@ -56,7 +56,8 @@ final class CommandDirectory implements Closeable {
         sideScriptWords =
                 sideFiles == null
                         ? List.of()
-                        : ProgramDigester.listSideScriptWords(workingDirectory);
+                        : ProgramDigester.listSideScriptWords(
+                                workingDirectory, command.arguments());
     }
 
     Path getWorkingDirectory() {
