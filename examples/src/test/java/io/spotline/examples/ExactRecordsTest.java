@@ -25,6 +25,9 @@ import io.spotline.genomics.VcfHeader;
 import io.spotline.genomics.VcfItem;
 import io.spotline.genomics.VcfOutput;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.LocalManifests;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -46,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -602,6 +606,59 @@ class ExactRecordsTest {
         assertThatThrownBy(() -> readCellsWithHeader(output + "/a/*"))
                 .hasMessageContaining("the file is BAM");
         assertThatThrownBy(() -> readCellsWithHeader(file)).hasMessageContaining("NUL bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "part-0", "part-a"})
+    void refusesABinaryNamedFile(String key) throws Exception {
+        assertUtf16FileIsRefused(key);
+    }
+
+    @Test
+    @ExpectedToFail("The manifest does not distinguish a named file from a part.")
+    void refusesABinaryNamedFileWithTheNameOfAPart() throws Exception {
+        assertUtf16FileIsRefused("part-00000");
+    }
+
+    private void assertUtf16FileIsRefused(String key) throws Exception {
+        Path output =
+                runJob(
+                        pipeline ->
+                                createCells(pipeline, "a")
+                                        .toFilePerKey("a", _ -> key)
+                                        .writeBytes(".txt", _ -> new byte[] {'a', 0, '\n', 0}));
+        writeManifest(output, "a");
+
+        assertThatThrownBy(() -> readRecords(pipeline -> pipeline.readText(output + "/a/*")))
+                .hasMessageContaining("NUL bytes");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Without a header, only a part or a file with tsvValues skips the binary check.")
+    void readsAnEarlyNulOfAHeaderlessNamedTsvFile() throws Exception {
+        Path output = runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv());
+        writeManifest(output, "a");
+
+        assertThat(readCells(output.resolve("a"))).containsExactly("a\0");
+    }
+
+    @Test
+    @ExpectedToFail("LocalRunner lists a named file in the manifest only if it has tsvValues.")
+    void readsAnEarlyNulOfALocalNamedTsvFile() throws Exception {
+        OutputOptions options = OutputOptions.DEFAULT.withHeader("text");
+        Path output =
+                runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv(options));
+
+        assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
+    }
+
+    /** Lists {@code outputName} in the manifest, as a cluster does for every output. */
+    private static void writeManifest(Path outputDirectory, String outputName) throws IOException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            LocalManifests.updateOutput(
+                    store, outputDirectory, outputName, /* isListed= */ true, null);
+        }
     }
 
     private List<String> readCellsWithHeader(String glob) throws Exception {

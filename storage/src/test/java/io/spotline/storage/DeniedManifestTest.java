@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Globs with credentials that can read only the directory {@code rows}. */
 class DeniedManifestTest {
@@ -51,6 +52,12 @@ class DeniedManifestTest {
         assertThatThrownBy(() -> expandParts(true))
                 .isInstanceOf(StoreAccessDeniedException.class)
                 .hasMessageContaining(OutputLayout.MANIFEST_NAME);
+    }
+
+    @Test
+    @ExpectedToFail("Only file names distinguish an upload from files below an unrelated manifest.")
+    void refusesAnUploadOfTsvFilesWithAnotherExtension() throws IOException {
+        refusesAnUploadWhoseManifestIsUnreadable("a.bed");
     }
 
     @Test

@@ -57,7 +57,7 @@ final class WrittenColumns {
      */
     static boolean isCommittedPart(FileSplit split) {
         String name = StorageUris.getFileName(split.getFileUri());
-        return isCommitted(split) && name.startsWith("part-") && !name.endsWith(".parquet");
+        return isCommitted(split) && name.matches("part-\\d{5}.*") && !name.endsWith(".parquet");
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
