@@ -15,3 +15,6 @@
   for each. Median compute time of 3 runs on 4 cores of a loaded machine: `AggregationJob` with 30 million rows 18.8 s before and 21.7 s after,
   the `small` nightly pipeline 39.0 s and 36.0 s. Runs of one build differed by up to 36%.
 - Tests: `PieceCodecTest.comparesReferencesAsAnUndividedTaskDoes` and `deduplicatesRecordsWithArraysAsAnUndividedTaskDoes`.
+- Open, found by an independent tester (a model), with no fix tried: A million records that share a list of 20,000 elements were unfinished after 45 s,
+  and take 15 s on 0.3.0. One record of 1.2 MB made a stage take 20.7 s instead of 4.5 s. A lower limit would help the first and worsen the second
+  (`copiesASharedArrayAtMostOnce`, `dividesAStageWithOneLargeRecord`).

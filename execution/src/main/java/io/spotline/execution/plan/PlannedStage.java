@@ -107,6 +107,7 @@ record PlannedStage(
                         new CutOperator<>(cutType, chain.links.getFirst().operator));
             }
         } else {
+            CutOperator.checkDivisibility(task, cutType);
             chain.addLink(output.name(), new PieceOutput<>(task, range, cutType));
         }
         int laterCount = chain.links.size();
@@ -119,6 +120,7 @@ record PlannedStage(
         long endPosition = task.closeRange(range.getGate());
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();
+            CutOperator.checkDivisibility(task, cutType);
             chain.links.getLast().operator.releaseMemory();
             Operator<Object> consumer = chain.links.getFirst().operator;
             StageReaders.readSegments(

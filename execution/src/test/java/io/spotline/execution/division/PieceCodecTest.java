@@ -34,6 +34,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -214,6 +215,25 @@ class PieceCodecTest {
 
         assertThat(runUndivided(job)).containsOnly("true");
         assertIndivisible(job, "does not copy");
+    }
+
+    @Test
+    @ExpectedToFail("The cut copies a shared value of up to 2^20 elements for each record")
+    void copiesASharedArrayAtMostOnce() throws Exception {
+        byte[] contig = new byte[20_000];
+        Job job = createJob(byte[].class, _ -> contig, row -> "" + System.identityHashCode(row));
+
+        assertThat(Set.copyOf(runUndivided(job))).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("PieceCodec refuses a record of over 1 MiB")
+    void dividesAStageWithOneLargeRecord() throws Exception {
+        assertEqualOutput(
+                createJob(
+                        byte[].class,
+                        index -> new byte[index == ROW_COUNT - 1 ? 2 << 20 : 1],
+                        row -> "" + row.length));
     }
 
     private static void assertEqualOutput(Job job) throws Exception {

@@ -1,19 +1,82 @@
 package io.spotline.execution.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.JobJars;
 import io.spotline.execution.JobLoader;
 import io.spotline.execution.LoadedJob;
+import io.spotline.execution.RandomlyDividedJob;
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobStart;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CutVersionTest {
+    @Test
+    void refusesToDivideRecordsWithArraysOfAnEarlierRelease(@TempDir Path directory) {
+        assertThatThrownBy(
+                        () ->
+                                runDividedJob(
+                                        directory, "byte[]", "new byte[1]", "row.equals(sample)"))
+                .hasMessageContaining("has an array")
+                .isInstanceOfSatisfying(
+                        TaskFailedException.class,
+                        failure ->
+                                assertThat(failure.getKind())
+                                        .isEqualTo(FailureKind.FAILURE_KIND_INDIVISIBLE));
+    }
+
+    @Test
+    void dividesOtherRecordsOfAnEarlierRelease(@TempDir Path directory) throws Exception {
+        assertThat(runDividedJob(directory, "long", "1", "row.equals(sample)"))
+                .containsOnly("true");
+    }
+
+    @Test
+    @ExpectedToFail("Below plan version 4, only the records of pieces are copies")
+    void divisionKeepsReferenceEqualityOfAnEarlierRelease(@TempDir Path directory)
+            throws Exception {
+        assertThat(runDividedJob(directory, "long", "1", "row == sample")).containsOnly("true");
+    }
+
+    private static List<String> runDividedJob(
+            Path directory, String barcodeType, String barcode, String comparison)
+            throws Exception {
+        Path jar =
+                EditedJobs.buildJar(
+                        directory,
+                        "record Sample(%s barcode) {}".formatted(barcodeType),
+                        """
+                        Sample sample = new Sample(EDIT);
+                        PartitionProcessor<Long, Long> processor = (_, output) -> {
+                            for (long index = 0; index < 1000; index++) output.emit(index);
+                        };
+                        pipeline.range(1).mapPartitions(Long.class, _ -> processor)
+                                .map(Sample.class, _ -> sample).writeText("out", row -> "" + (%s));
+                        """
+                                .formatted(comparison),
+                        barcode);
+        JobStart.Builder start =
+                JobJars.createJobStart(jar, "org.example.Edited", Map.of()).toBuilder();
+        start.getGraphBuilder().setPlanVersion(3);
+
+        try (RandomlyDividedJob job =
+                new RandomlyDividedJob(JobLoader.loadSubmittedJob(jar, start.build()), 1)) {
+            List<String> lines = TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("out");
+            assertThat(job.getPieceCount()).isPositive();
+            return lines;
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"3, true", "4, false"})
     void onlyAJobOfAnEarlierReleaseGetsTheOriginalRecord(
