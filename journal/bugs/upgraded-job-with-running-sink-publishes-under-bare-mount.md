@@ -4,7 +4,7 @@
 - **Cause:** Only a completed sink counted as evidence that the attempts directory must exist.
 - **Fix:** The accounted time of successful attempts also counts, if it can only belong to a sink.
 - **Second fix:** The directory is also required if the leader's `/etc/fstab` has a volume above the output that is not mounted.
-- **Cost:** None.
+- **Cost:** Such a job also stalls below a `noauto` entry that was never mounted, until its marker is created. Ignoring those entries would miss the volumes that a reboot leaves unmounted.
 - **Test:** `MarkerCreatorTest.requiresTheVolumeOfAnUpgradedJobWithAPartlyWrittenSink`, `requiresTheConfiguredVolumeOfAnUpgradedJobWithoutParts`
 - **Open:** For a volume outside `/etc/fstab`, no fix is possible: its bare mount point equals the empty directory of a valid job, and 0.3.0 recorded neither the volume nor single tasks. The accounting proves nothing if it is older than the first part, if the waits of earlier stages exceed the time of the sink, if another kind of stage is running, or if the job resumes another. Requiring the directory without evidence would stall valid jobs. `requiresTheVolumeOfAnUpgradedJobWhoseAccountingShowsNoPart` is expected to fail.
 

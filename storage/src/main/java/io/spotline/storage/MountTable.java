@@ -20,8 +20,10 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
         Path target = StagingDirectory.resolveTarget(path);
         List<Path> activePoints = readMountPoints(activeMountsFile);
         for (Path configuredPoint : readMountPoints(configuredMountsFile)) {
-            // A lookup of an unrelated mount point could block on its file server.
-            if (path.startsWith(configuredPoint) || target.startsWith(configuredPoint)) {
+            // A lookup on an unrelated volume could block on its file server.
+            if (activePoints.stream()
+                    .filter(configuredPoint::startsWith)
+                    .allMatch(active -> path.startsWith(active) || target.startsWith(active))) {
                 Path point = StagingDirectory.resolveTarget(configuredPoint);
                 if (target.startsWith(point)
                         && activePoints.stream()
