@@ -68,6 +68,23 @@ final class DirectoryObjectStore implements ObjectStore {
         }
     }
 
+    /** A file system has no conditional rename, so the comparison is a separate step. */
+    @Override
+    public boolean putFileIfMatch(ObjectInfo object, Path file) throws IOException {
+        try (FileChannel source = FileChannel.open(file)) {
+            return writeObject(
+                    object.uri(),
+                    true,
+                    temporaryFile -> {
+                        copyToFile(source, temporaryFile);
+                        checkVersion(object);
+                        return temporaryFile;
+                    });
+        } catch (ObjectChangedException | ObjectNotFoundException _) {
+            return false;
+        }
+    }
+
     @Override
     public boolean putFileIfAbsent(String uri, Path file) throws IOException {
         try (FileChannel source = FileChannel.open(file)) {

@@ -154,16 +154,22 @@ public final class DirectoryUploader {
         if (uri.equals(outputUri.get() + DestinationClaim.NAME)) {
             return;
         }
-        if (existingObject.isPresent()) {
-            if (hasEqualContent(existingObject.get(), file)) {
-                return;
-            }
-            store.deleteVersion(existingObject.get());
+        if (existingObject.isPresent() && hasEqualContent(existingObject.get(), file)) {
+            return;
         }
-        if (!store.putFileIfAbsent(uri, StorageUris.getPath(file.uri()))
-                && !hasEqualContent(store.headObject(uri), file)) {
+        Path path = StorageUris.getPath(file.uri());
+        boolean isWritten =
+                existingObject.isPresent()
+                        ? store.putFileIfMatch(existingObject.get(), path)
+                        : store.putFileIfAbsent(uri, path);
+        if (isWritten) {
+            return;
+        }
+        Optional<ObjectInfo> currentObject = store.findObject(uri);
+        if (currentObject.isEmpty() || !hasEqualContent(currentObject.get(), file)) {
             throw new OutputConflictException(
-                    outputUri.get(), "another process has written " + uri + " during the upload");
+                    outputUri.get(),
+                    "another process has written or deleted " + uri + " during the upload");
         }
     }
 

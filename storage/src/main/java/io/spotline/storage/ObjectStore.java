@@ -127,6 +127,14 @@ public interface ObjectStore extends AutoCloseable {
     boolean putFileIfAbsent(String uri, Path file) throws IOException;
 
     /**
+     * Like {@link #putFile}, but replaces only the version {@code object}, which stays on failure.
+     *
+     * @return false if that version is not current; this upload can have replaced it, after a lost
+     *     reply
+     */
+    boolean putFileIfMatch(ObjectInfo object, Path file) throws IOException;
+
+    /**
      * Creates the object {@code uri} with the bytes of exactly the version {@code source}. Within
      * one S3 endpoint the server copies them; only between two endpoints do they pass through a
      * temporary file.

@@ -37,6 +37,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean putFileIfMatch(ObjectInfo object, Path file) throws IOException {
+        return selectStore(object.uri()).putFileIfMatch(object, file);
+    }
+
+    @Override
     public boolean putFileIfAbsent(String uri, Path file) throws IOException {
         return selectStore(uri).putFileIfAbsent(uri, file);
     }

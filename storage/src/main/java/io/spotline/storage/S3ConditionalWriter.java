@@ -111,7 +111,10 @@ final class S3ConditionalWriter {
                     boolean isFirstPut = putCount.incrementAndGet() == 1;
                     try {
                         deleter.recordVersionId(
-                                uri, uploader.sendPut(uri, body, "*", progress).versionId());
+                                uri,
+                                uploader.sendPut(
+                                                uri, body, S3Uploader.Precondition.ABSENT, progress)
+                                        .versionId());
                         return true;
                     } catch (SdkException | UncheckedIOException e) {
                         int status = e instanceof S3Exception refusal ? refusal.statusCode() : 0;

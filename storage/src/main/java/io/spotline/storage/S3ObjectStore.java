@@ -137,18 +137,41 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public void putBytes(String uri, byte[] content) throws IOException {
         var body = S3Uploader.Body.wrapBytes(content);
-        requests.sendWithRetries(uri, progress -> uploader.sendPut(uri, body, null, progress));
+        requests.sendWithRetries(
+                uri,
+                progress -> uploader.sendPut(uri, body, S3Uploader.Precondition.NONE, progress));
     }
 
     @Override
     public void putFile(String uri, Path file) throws IOException {
-        uploader.putFile(uri, file, /* ifNoneMatch= */ null);
+        uploader.putFile(uri, file, S3Uploader.Precondition.NONE);
+    }
+
+    @Override
+    public boolean putFileIfMatch(ObjectInfo object, Path file) throws IOException {
+        // Some S3-compatible servers ignore If-Match on PUT.
+        if (!isCurrentVersion(object)) {
+            return false;
+        }
+        try {
+            uploader.putFile(object.uri(), file, S3Uploader.Precondition.requireVersion(object));
+            return true;
+        } catch (StorageException e) {
+            if (!isCurrentVersion(object)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private boolean isCurrentVersion(ObjectInfo object) throws IOException {
+        return findObject(object.uri()).equals(Optional.of(object));
     }
 
     @Override
     public boolean putFileIfAbsent(String uri, Path file) throws IOException {
         try {
-            uploader.putFile(uri, file, "*");
+            uploader.putFile(uri, file, S3Uploader.Precondition.ABSENT);
             return true;
         } catch (StorageException e) {
             // A server can refuse with status 409 or 412, or close the connection during the body.
@@ -190,7 +213,7 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
         // Some S3-compatible servers ignore If-Match on DELETE.
-        if (!findObject(object.uri()).equals(Optional.of(object))) {
+        if (!isCurrentVersion(object)) {
             return;
         }
         String bucket = StorageUris.getBucket(object.uri());

@@ -156,7 +156,12 @@ final class S3ObjectWriter implements ObjectWriter {
         sendToUpload(
                 progress ->
                         uploader.sendComplete(
-                                uri, uploadId, uploadToken, parts, ifNoneMatch, progress));
+                                uri,
+                                uploadId,
+                                uploadToken,
+                                parts,
+                                new S3Uploader.Precondition(/* ifMatch= */ null, ifNoneMatch),
+                                progress));
         openUploadId = null;
     }
 

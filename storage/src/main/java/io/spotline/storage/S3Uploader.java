@@ -39,6 +39,16 @@ final class S3Uploader {
     private static final int MAX_PART_COUNT = 10_000;
     private static final String UPLOAD_TOKEN_KEY = "spotline-upload";
 
+    /** The conditional headers of a write. */
+    record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
+        static final Precondition NONE = new Precondition(null, null);
+        static final Precondition ABSENT = new Precondition(null, "*");
+
+        static Precondition requireVersion(ObjectInfo object) {
+            return new Precondition(object.etag(), null);
+        }
+    }
+
     /** A request body that can be read again for each attempt. */
     record Body(Supplier<InputStream> streamFactory, long length, String checksum) {
         static Body wrapBytes(byte[] content) {
@@ -74,18 +84,19 @@ final class S3Uploader {
 
     /** Makes one attempt at a PUT. */
     PutObjectResponse sendPut(
-            String uri, Body body, @Nullable String ifNoneMatch, S3Requests.Progress progress) {
+            String uri, Body body, Precondition precondition, S3Requests.Progress progress) {
         return client.putObject(
                 PutObjectRequest.builder()
                         .bucket(StorageUris.getBucket(uri))
                         .key(StorageUris.getKey(uri))
                         .checksumCRC32C(body.checksum())
-                        .ifNoneMatch(ifNoneMatch)
+                        .ifMatch(precondition.ifMatch())
+                        .ifNoneMatch(precondition.ifNoneMatch())
                         .build(),
                 body.createRequestBody(progress));
     }
 
-    void putFile(String uri, Path file, @Nullable String ifNoneMatch) throws IOException {
+    void putFile(String uri, Path file, Precondition precondition) throws IOException {
         try (FileSource source = new FileSource(file)) {
             long length = source.getLength();
             long partBytes = computePartBytes(length, preferredPartBytes);
@@ -96,15 +107,15 @@ final class S3Uploader {
             if (length <= partBytes) {
                 Body body = source.createBody(0, length);
                 requests.sendWithRetries(
-                        uri, progress -> sendPut(uri, body, ifNoneMatch, progress));
+                        uri, progress -> sendPut(uri, body, precondition, progress));
             } else {
-                putMultipart(uri, source, partBytes, ifNoneMatch);
+                putMultipart(uri, source, partBytes, precondition);
             }
         }
     }
 
     private void putMultipart(
-            String uri, FileSource source, long partBytes, @Nullable String ifNoneMatch)
+            String uri, FileSource source, long partBytes, Precondition precondition)
             throws IOException {
         String uploadToken = UUID.randomUUID().toString();
         String uploadId = createUpload(uri, uploadToken, ChecksumAlgorithm.CRC32_C);
@@ -119,7 +130,8 @@ final class S3Uploader {
             requests.sendWithRetries(
                     uri,
                     progress ->
-                            sendComplete(uri, uploadId, uploadToken, parts, ifNoneMatch, progress));
+                            sendComplete(
+                                    uri, uploadId, uploadToken, parts, precondition, progress));
             isCompleted = true;
         } catch (ObjectNotFoundException e) {
             // The store has discarded the upload; a new one can succeed.
@@ -174,7 +186,7 @@ final class S3Uploader {
             String uploadId,
             String uploadToken,
             List<CompletedPart> parts,
-            @Nullable String ifNoneMatch,
+            Precondition precondition,
             S3Requests.Progress progress)
             throws IOException {
         String bucket = StorageUris.getBucket(uri);
@@ -187,7 +199,8 @@ final class S3Uploader {
                                     complete.bucket(bucket)
                                             .key(key)
                                             .uploadId(uploadId)
-                                            .ifNoneMatch(ifNoneMatch)
+                                            .ifMatch(precondition.ifMatch())
+                                            .ifNoneMatch(precondition.ifNoneMatch())
                                             .multipartUpload(upload -> upload.parts(parts)));
             // S3 sends status 200 before it knows the outcome, and the SDK accepts an empty body.
             if (response.eTag() == null) {

@@ -131,6 +131,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public boolean putFileIfMatch(ObjectInfo object, Path file) throws IOException {
+        return sendChecked(object.uri(), () -> store.putFileIfMatch(object, file));
+    }
+
+    @Override
     public boolean putFileIfAbsent(String uri, Path file) throws IOException {
         return sendChecked(uri, () -> store.putFileIfAbsent(uri, file));
     }
