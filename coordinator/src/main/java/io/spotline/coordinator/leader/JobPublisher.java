@@ -25,8 +25,10 @@ import io.spotline.storage.OutputMarker;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.PartVerifier;
 import io.spotline.storage.PartVerifier.PartId;
+import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreAccessDeniedException;
+import io.spotline.storage.StoreUnavailableException;
 import io.spotline.storage.TsvValues;
 import java.io.IOException;
 import java.time.Duration;
@@ -284,12 +286,21 @@ final class JobPublisher {
                 () -> {
                     try {
                         publishOutput(submission, decision, attempts);
-                    } catch (StoreAccessDeniedException e) {
-                        attempts.recordDenial();
+                    } catch (StorageException e) {
+                        if (isDenial(job, e)) {
+                            attempts.recordDenial();
+                        }
                         throw e;
                     }
                     endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
                 });
+    }
+
+    /** For a directory, an unusable rename target counts, such as an unwritable parent. */
+    private static boolean isDenial(JobDefinition job, StorageException exception) {
+        return StorageUris.isS3Uri(job.getOutputUri())
+                ? exception instanceof StoreAccessDeniedException
+                : !(exception instanceof StoreUnavailableException);
     }
 
     /** Releases the state of a job that has ended. */

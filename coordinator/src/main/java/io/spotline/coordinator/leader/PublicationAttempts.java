@@ -154,6 +154,8 @@ final class PublicationAttempts implements PublicationGuard {
                                 leader.getClock()
                                         .createRecord(commit.jobId())
                                         .setPublicationState(state));
+                // After a recovery, an attempt whose refusal is not logged counts as applied.
+                leader.getDecisions().requestFlush();
             }
         } catch (InterruptedException _) {
             throw restoreInterrupt();

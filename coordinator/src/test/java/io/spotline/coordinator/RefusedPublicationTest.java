@@ -1,0 +1,116 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.protocol.message.PublicationState.PUBLICATION_STATE_DENIED;
+import static io.spotline.protocol.message.PublicationState.PUBLICATION_STATE_STARTED;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PublicationState;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.OutputLayout;
+import io.spotline.storage.StorageException;
+import io.spotline.storage.StoreAccessDeniedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A decided commit that has never been visible can be cancelled, also after a recovery. */
+class RefusedPublicationTest extends SingleMemberFixture {
+    @Test
+    void logsAnAttemptAndItsDenialWithoutAClientRequest() throws Exception {
+        String jobId;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            // The leader's first garbage collection flushes the log, so one job is insufficient.
+            runJobUntilDenialIsLogged(worker, "first-output");
+            jobId = runJobUntilDenialIsLogged(worker, "second-output");
+        }
+
+        group.wipeMember(0);
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+    }
+
+    private String runJobUntilDenialIsLogged(ScriptedWorker worker, String outputName)
+            throws Exception {
+        String jobId = group.submitJob(outputName);
+        CompletableFuture<List<PublicationState>> statesDuringAttempt = new CompletableFuture<>();
+        UnreliableStore.LookupListener previousListener = group.store.lookupListener;
+        group.store.lookupListener =
+                uri -> {
+                    if (!isManifestLookupAfterDecision(uri, outputName, jobId)) {
+                        previousListener.handleLookup(uri);
+                        return;
+                    }
+                    if (Files.exists(directory.resolve(outputName))) {
+                        statesDuringAttempt.complete(readLoggedStates(jobId));
+                        throw new StoreAccessDeniedException(uri, null);
+                    }
+                    // A nonempty output makes the attempt repeat the lookup of the manifest.
+                    Files.createFile(
+                            Files.createDirectory(directory.resolve(outputName)).resolve("file"));
+                };
+        worker.completeTasks(2);
+        waitUntil(
+                "the denial is logged",
+                () -> readLoggedStates(jobId).contains(PUBLICATION_STATE_DENIED));
+        assertThat(statesDuringAttempt).isCompletedWithValue(List.of(PUBLICATION_STATE_STARTED));
+        return jobId;
+    }
+
+    /** The exception is injected because file modes do not restrict root. */
+    @Test
+    void cancelsJobWhoseParentDirectoryBecomesUnwritable() throws Exception {
+        String jobId = group.submitJob("output");
+        group.store.lookupListener =
+                uri -> {
+                    if (isManifestLookupAfterDecision(uri, "output", jobId)) {
+                        throw new StorageException(
+                                uri, directory + " is not a writable directory", null);
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job stalls",
+                    () -> group.getJob(jobId).getStallReason().contains("cannot publish"));
+
+            assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+        }
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    private boolean isManifestLookupAfterDecision(String uri, String outputName, String jobId)
+            throws IOException {
+        return uri.endsWith("/" + outputName + "/" + OutputLayout.MANIFEST_NAME)
+                && readLoggedRecords(jobId).stream().anyMatch(MetadataRecord::hasCommitDecided);
+    }
+
+    private List<PublicationState> readLoggedStates(String jobId) throws IOException {
+        return readLoggedRecords(jobId).stream()
+                .filter(MetadataRecord::hasPublicationState)
+                .map(MetadataRecord::getPublicationState)
+                .toList();
+    }
+
+    private List<MetadataRecord> readLoggedRecords(String jobId) throws IOException {
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            DecisionLog log = new DecisionLog(store, new StoreLayout(group.getStoreUri()));
+            return log.replayEntries(log.readLastEntry(0)).getRecordsList().stream()
+                    .map(StateRecord::getRecord)
+                    .filter(record -> record.getJobId() == Identifiers.parseId(jobId))
+                    .toList();
+        }
+    }
+}
