@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * that need it to be read back, and exists only if there is one.
  */
 public final class LocalManifests {
-    private static final String JOB_ID = "local";
+    static final String JOB_ID = "local";
 
     private LocalManifests() {}
 

@@ -26,11 +26,19 @@ public final class OutputReader {
 
     /** Throws {@link ObjectNotFoundException} if no output is committed at {@code outputUri}. */
     public OutputManifest readManifest(String outputUri) throws IOException {
-        return OutputManifest.findManifest(store, outputUri)
-                .orElseThrow(
-                        () ->
-                                new ObjectNotFoundException(
-                                        OutputLayout.getManifestUri(outputUri), null));
+        OutputManifest manifest =
+                OutputManifest.findManifest(store, outputUri)
+                        .orElseThrow(
+                                () ->
+                                        new ObjectNotFoundException(
+                                                OutputLayout.getManifestUri(outputUri), null));
+        if (manifest.jobId().equals(LocalManifests.JOB_ID)) {
+            throw new IllegalArgumentException(
+                    "outputUri="
+                            + outputUri
+                            + " has no committed output: the manifest of LocalRunner does not list all files");
+        }
+        return manifest;
     }
 
     /**
