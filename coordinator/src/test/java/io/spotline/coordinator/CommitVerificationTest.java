@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -176,6 +177,25 @@ class CommitVerificationTest extends SingleMemberFixture {
         Files.writeString(part, "x\n");
 
         assertPublicationFails(jobId);
+    }
+
+    @Test
+    @ExpectedToFail("A deleted attempts directory resembles an unmounted volume.")
+    void cancelsCommittedJobWhoseAttemptsDirectoryIsDeleted() throws Exception {
+        String jobId = group.submitJob("output");
+        Path attempts = getAttemptsDirectory("output", jobId);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME) && hasStagingDirectory(attempts)) {
+                        LocalFiles.deleteTree(attempts);
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            awaitStalledPublication(jobId);
+        }
+
+        assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
     }
 
     private void assertPublicationFails(String jobId) throws Exception {
