@@ -7,3 +7,6 @@
 - Cost: In a new job, a poller without `setsid` fails the task after 10 minutes: it cannot be distinguished from a process that will write later.
 - Test: `FormatVersionTest.jobOfRelease030DoesNotWaitForBackgroundProcesses`, `PipeByKeyTest.ignoresTheSleepThatAKilledTimerLeaves`,
   `PipeTest.waitsForABackgroundProcessThatWritesWithoutComputing`. No test covers the threshold of 5%.
+
+**Open:** Another independent tester (a model) left a monitor that appends to a log. Each write counts as progress, so the job was still `running` after 790 s; 0.3.0 took 1 s.
+No fix was tried. The wait stays, because a truncated output is worse (`PipeTest.finishesDespiteABackgroundProcessThatLogsForever`).

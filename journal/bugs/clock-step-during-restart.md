@@ -28,5 +28,5 @@ An independent tester (a model) of that fix stepped only the store's clock, and 
 
 - **Forward, then a recovery (fixed):** Retained data expired at once. While data is retained, the clock now advances only if it is behind a logged record.
   A clock that is behind by less can lower a wall time after a store outage. Test: `ClockSkewTest.keepsRetainedDataAfterRecoveryWithAStoreClockThatIsAhead`.
-- **Backward, then a restart (open):** Wall time omits the downtime, up to the step. With two clocks, either can be the wrong one. The fix above stays, because trusting the
+- **Backward, then a restart (open):** Wall time omits the downtime, up to the step. A second tester (a model) then corrected the store's clock and recovered the group, which expired retained data that much earlier. With two clocks, either can be the wrong one. The fix above stays, because trusting the
   coordinator's clock expires data. Measuring the offset throughout a tenure would narrow the case; that was not tried. Test: `ClockSkewTest.countsDowntimeAfterABackwardStepOfTheStoreClock`.
