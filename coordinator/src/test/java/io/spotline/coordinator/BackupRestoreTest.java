@@ -6,6 +6,7 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
@@ -14,6 +15,8 @@ import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,34 @@ class BackupRestoreTest extends SingleMemberFixture {
     }
 
     @Test
+    void repeatedJobFailsIfItsOutputHasAWrongChecksum() throws Exception {
+        String jobId = restorePublishedJob();
+        corruptPublishedPart();
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(jobId).getFailure().getMessage()).contains("checksum");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("The check before a failure or cancellation compares only lengths")
+    void restoredJobIsCancelledIfItsOutputHasAWrongChecksum() throws Exception {
+        String jobId = restorePublishedJob();
+        corruptPublishedPart();
+        group.cancelJob(jobId);
+
+        assertThat(group.getJob(jobId).getState()).isEqualTo("cancelled");
+    }
+
+    private void corruptPublishedPart() throws IOException {
+        Path part = directory.resolve("output/rows/part-00001.txt");
+        byte[] content = Files.readAllBytes(part);
+        content[0] ^= 1;
+        Files.write(part, content);
+    }
+
+    @Test
     void repeatedJobPublishesAgainIfItsOutputIsDeleted() throws Exception {
         String jobId = restorePublishedJob();
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
@@ -192,6 +223,58 @@ class BackupRestoreTest extends SingleMemberFixture {
             assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
         }
         assertThat(directory.resolve("output/rejects/part-00000.tsv")).isEmptyFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incompleteOutputIsRecordedForTheCleanup(boolean isCancelled) throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        completeJobInDrill(jobId);
+        Files.delete(directory.resolve("output/rows/part-00001.txt"));
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            if (isCancelled) {
+                group.cancelJob(jobId);
+            } else {
+                worker.completeTasks(2);
+            }
+            assertThat(group.waitForJobEnd(jobId).getState())
+                    .isEqualTo(isCancelled ? "cancelled" : "failed");
+        }
+        assertThat(group.callLeader("GET", "/v1/jobs/" + jobId + "/logs").body())
+                .contains("has published the output, which stays");
+    }
+
+    @Test
+    void wallTimeDoesNotDecreaseAfterAnOutputCheckTimesOut() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getGraphBuilder()
+                .getRejectsOutputBuilder()
+                .setOutputName("rejects")
+                .setMaxRecordCount(1);
+        String jobId = group.submitJob(request);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        throw new StoreUnavailableException(uri, null);
+                    }
+                };
+        List<Double> wallSeconds = new ArrayList<>();
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            // Two rejected records exceed maxRecordCount=1.
+            worker.completeTasks(
+                    2, part -> part.getSideOutputBuilder().addRejectedRecordsBuilder());
+            waitUntil(
+                    "the job fails",
+                    () -> {
+                        JobReport report = group.getJob(jobId);
+                        wallSeconds.add(report.getWallSeconds());
+                        return report.getState().equals("failed");
+                    });
+        }
+        assertThat(wallSeconds).isSorted();
     }
 
     @Test

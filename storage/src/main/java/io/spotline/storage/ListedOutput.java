@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The files of a manifest, on S3 with one listing of the objects that hold them. */
 final class ListedOutput {
@@ -62,6 +63,20 @@ final class ListedOutput {
             }
         }
         return true;
+    }
+
+    /** Reads the files, and returns whether each has its length and checksum. */
+    boolean areAllFilesIntact() throws IOException {
+        AtomicBoolean isIntact = new AtomicBoolean(hasAllFiles());
+        ParallelTransfers.transferAll(
+                manifest.files(),
+                file -> {
+                    if (isIntact.get()
+                            && !new OutputReader(store).hasContent(pinFile(file), file)) {
+                        isIntact.set(false);
+                    }
+                });
+        return isIntact.get();
     }
 
     private Optional<ObjectInfo> findObject(OutputManifest.Entry file) throws IOException {

@@ -89,11 +89,33 @@ public final class OutputPublisher {
                 && findOrphanedManifest(outputUri).isEmpty();
     }
 
+    /** Returns whether {@code outputUri} has a manifest of {@code jobId}, even an orphaned one. */
+    public boolean hasOwnManifest(String outputUri, long jobId) throws IOException {
+        return findOwnManifest(outputUri, jobId).isPresent();
+    }
+
+    /**
+     * As {@link #holdsOutput}, but the job's own orphaned manifest counts, because {@link
+     * #publishOutput} would accept it as the result of {@code commit}.
+     */
+    public boolean holdsEarlierOutput(OutputCommit commit) throws IOException {
+        return holdsOutput(commit)
+                || (StorageUris.isS3Uri(commit.outputUri())
+                        && hasOwnManifest(commit.outputUri(), commit.jobId()));
+    }
+
     /** As {@link #isPublishedBy}, and requires that every file exists with its length. */
     public boolean holdsCompleteOutput(String outputUri, long jobId) throws IOException {
         Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
         return manifest.isPresent()
                 && new ListedOutput(store, outputUri, manifest.get()).hasAllFiles();
+    }
+
+    /** As {@link #holdsCompleteOutput}, and reads every file to verify its checksum. */
+    public boolean holdsIntactOutput(String outputUri, long jobId) throws IOException {
+        Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
+        return manifest.isPresent()
+                && new ListedOutput(store, outputUri, manifest.get()).areAllFilesIntact();
     }
 
     private Optional<OutputManifest> findOwnManifest(String outputUri, long jobId)

@@ -172,14 +172,14 @@ final class JobPublisher {
         OutputCommit commit = convertCommit(job, proposal);
         CommitDecided.Builder decision = proposal.toBuilder().setIsVerified(true);
         verifyMarker(submission);
-        if (publisher.holdsOutput(commit)) {
-            if (!publisher.holdsCompleteOutput(job.getOutputUri(), job.getJobId())) {
+        if (publisher.holdsEarlierOutput(commit)) {
+            leader.getOutputFinder().recordOutput(job.getJobId());
+            if (!publisher.holdsIntactOutput(job.getOutputUri(), job.getJobId())) {
                 failJob(
                         job,
-                        "an earlier execution of this job has published it, but a file of its manifest is absent or has another length");
+                        "an earlier execution of this job has published it, but a file of its manifest is absent or has another length or checksum");
                 return;
             }
-            leader.getOutputFinder().recordOutput(job.getJobId());
         } else {
             List<PartId> damagedParts = findDamagedParts(submission, proposal);
             verifyMarker(submission);

@@ -148,6 +148,22 @@ final class JobReporter {
                 .build();
     }
 
+    /**
+     * Raises the wall time of a delayed {@code finalReport} to the present, so that it is not below
+     * that of a report from the delay. Half of {@link #MAX_WALL_LAG_SECONDS} needs no correction.
+     */
+    void raiseWallTime(long jobId, JobReport.Builder finalReport) {
+        JobMetadata job = leader.getState().findJob(jobId).orElse(null);
+        if (job == null) {
+            return;
+        }
+        long elapsedMicros = leader.getClock().getNowMicros() - job.getSubmission().getTimeMicros();
+        double wallSeconds = elapsedMicros / MICROS_PER_SECOND;
+        if (wallSeconds - finalReport.getWallSeconds() > MAX_WALL_LAG_SECONDS / 2) {
+            finalReport.setWallSeconds(wallSeconds);
+        }
+    }
+
     private long getDecisionSequence(long jobId) {
         return leader.getState().findJob(jobId).map(JobMetadata::getDecisionSequence).orElse(0L);
     }

@@ -28,7 +28,7 @@ final class OutputFinder {
 
     @FunctionalInterface
     private interface OutputCheck {
-        boolean checkOutput(String outputUri, long jobId) throws IOException;
+        boolean checkOutput(String outputUri, long jobId) throws IOException, InterruptedException;
     }
 
     private final Leader leader;
@@ -59,7 +59,7 @@ final class OutputFinder {
      * #END_CHECK_TIMEOUT}, the job completes instead, without the totals of its partial repetition.
      */
     void commitEnd(MetadataRecord.Builder end) throws IOException, InterruptedException {
-        if (hasCompleteOutput(end.getJobId()) && recordOutput(end.getJobId())) {
+        if (hasCompleteOutput(end.getJobId())) {
             end.getJobEndedBuilder()
                     .setState(JobStates.COMPLETED)
                     .clearFailure()
@@ -68,6 +68,7 @@ final class OutputFinder {
                     .clearCounters()
                     .clearRejectedRecordCount();
         }
+        leader.getReporter().raiseWallTime(end.getJobId(), end.getJobEndedBuilder());
         leader.getAppender().commitRecord(end);
     }
 
@@ -94,10 +95,18 @@ final class OutputFinder {
         leader.startTask(
                 () ->
                         result.complete(
-                                retryCheck(job.getDefinition(), publisher::holdsCompleteOutput)));
+                                retryCheck(job.getDefinition(), this::recordAndVerifyOutput)));
         return Futures.awaitResult(
                 result.completeOnTimeout(
                         false, END_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** Also records an incomplete output, so that the cleanup keeps its remaining parts. */
+    private boolean recordAndVerifyOutput(String outputUri, long jobId)
+            throws IOException, InterruptedException {
+        return publisher.hasOwnManifest(outputUri, jobId)
+                && recordOutput(jobId)
+                && publisher.holdsCompleteOutput(outputUri, jobId);
     }
 
     private boolean retryCheck(JobDefinition job, OutputCheck check) throws InterruptedException {

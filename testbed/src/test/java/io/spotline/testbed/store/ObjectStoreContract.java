@@ -509,6 +509,21 @@ abstract class ObjectStoreContract implements ExportContract {
     }
 
     @Test
+    void orphanedManifestIsAnIncompleteOutputOfItsOwnJob() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a directory output is outside the attempts");
+        String outputUri = base + "out";
+        OutputCommit commit = writeAttempts(store, outputUri, 1);
+        OutputPublisher publisher = new OutputPublisher(store);
+        assertThat(publisher.holdsEarlierOutput(commit)).isFalse();
+        finishJob(store, commit);
+        store.deletePrefix(OutputLayout.getAttemptsUri(outputUri, 1));
+
+        assertThat(publisher.holdsEarlierOutput(commit)).isTrue();
+        assertThat(publisher.holdsCompleteOutput(outputUri, 1)).isFalse();
+        assertThat(publisher.holdsEarlierOutput(writeAttempts(store, outputUri, 2))).isFalse();
+    }
+
+    @Test
     void cleanupOfARepeatedJobDeletesOnlyItsNewAttempts() throws IOException {
         assumeTrue(StorageUris.isS3Uri(base), "a directory output is outside the attempts");
         String outputUri = base + "out";
