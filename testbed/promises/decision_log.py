@@ -83,7 +83,8 @@ def decode_commit(body: Message) -> Json:
         if output.get_bytes(2).decode() == FILE_LIST_SUFFIX:
             fields["file_list_ids"][output.get_bytes(1).decode()] = output.get_ids(3)
         elif output.strings[280]:
-            fields["object_ids"].append(CONTENT_OBJECT_ID)
+            # Commits of 0.3.0 have no id for inline content.
+            fields["object_ids"] += output.get_ids(3) or [CONTENT_OBJECT_ID]
         else:
             fields["object_ids"] += output.get_ids(3)
     return fields
