@@ -11,3 +11,7 @@
 - **Fix:** `JobReporter` uses only the logged accounting, which no recovery loses.
 - **Cost:** During a store outage, the reported wall time lags by 2 s instead of up to 1 s.
 - **Test:** That test, with its assertion restored, and `keepsWallTimeOfAStoreOutageWhileARecoveredLeaderAwaitsAWorker`, which has no such race. Both failed without the fix.
+
+That fix caused a regression, which the promise checker found (seeds 9933 and 13933): wall time fell by up to 0.5 s while a cancellation was not logged. The lag was
+subtracted from the end's wall time, which precedes the replies that overtake its commit. It is now subtracted from the leader's clock, and the end only bounds the result
+(`StoreOutageTest.advancesWallTimeUpToAnUnloggedEnd`).

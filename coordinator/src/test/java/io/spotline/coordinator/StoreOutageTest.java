@@ -142,6 +142,22 @@ class StoreOutageTest extends SingleMemberFixture {
         assertThat(group.getJob(jobId).getWallSeconds()).isGreaterThanOrEqualTo(wallSeconds);
     }
 
+    /** A reply can overtake the commit of an end, so any lower value could be a decrease. */
+    @Test
+    void advancesWallTimeUpToAnUnloggedEnd() throws Exception {
+        String jobId = group.submitJob("output");
+        group.store.refusesConditionalWrites = true;
+        assertError(group.cancelJob(jobId), "store_unreachable", "decision log");
+        long endNanos = System.nanoTime();
+        waitUntil("the end is 2 s old", () -> System.nanoTime() - endNanos > 2e9);
+
+        double wallSeconds = group.getJob(jobId).getWallSeconds();
+
+        group.store.refusesConditionalWrites = false;
+        waitUntil("the end is logged", () -> group.getJob(jobId).getState().equals("cancelled"));
+        assertThat(group.getJob(jobId).getWallSeconds()).isEqualTo(wallSeconds);
+    }
+
     @Test
     @ExpectedToFail("A recovery could lower a billed time that is not in the decision log.")
     void advancesBilledTime() throws Exception {

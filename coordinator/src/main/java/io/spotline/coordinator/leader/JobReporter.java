@@ -65,8 +65,7 @@ final class JobReporter {
         awaitLoggedAccounting(List.of(job.get()));
         JobReport report = createReport(job.get());
         boolean isLogged = awaitLogged(getDecisionSequence(jobId));
-        return Optional.of(
-                replaceUnloggedTimes(jobId, isLogged ? report : markStalled(jobId, report)));
+        return Optional.of(replaceUnloggedTimes(jobId, report, isLogged));
     }
 
     /**
@@ -99,9 +98,7 @@ final class JobReporter {
                             decisionSequencesByJobId.getOrDefault(jobId, 0L)
                                     <= leader.getDecisions().getLoggedSequence();
                     summaries.add(
-                            replaceUnloggedTimes(
-                                            jobId, isLogged ? report : markStalled(jobId, report))
-                                    .toBuilder()
+                            replaceUnloggedTimes(jobId, report, isLogged).toBuilder()
                                     .clearStages()
                                     .clearDecisions()
                                     .clearTimeline()
@@ -132,17 +129,25 @@ final class JobReporter {
      * continues from there, so later values could decrease. Only the wall time advances without the
      * log, because every leader derives it from the submission.
      */
-    private JobReport replaceUnloggedTimes(long jobId, JobReport report) {
-        if (JobStates.isTerminal(report.getState())) {
+    private JobReport replaceUnloggedTimes(long jobId, JobReport report, boolean isDecisionLogged) {
+        boolean isEnded = JobStates.isTerminal(report.getState());
+        if (isEnded && isDecisionLogged) {
             return report;
         }
         JobReport accounting = leader.getDecisions().getLoggedAccounting(jobId);
-        JobReport.Builder logged = report.toBuilder();
+        JobReport.Builder logged =
+                (isDecisionLogged ? report : markStalled(jobId, report)).toBuilder();
         JobMetadata.copyAccountedTimes(accounting, logged);
+        // An end's report is older than the replies that have overtaken its commit.
+        double elapsedSeconds =
+                isEnded
+                        ? leader.getClock().getNowMicros() / MICROS_PER_SECOND
+                                - report.getSubmittedEpochSeconds()
+                        : report.getWallSeconds();
         double wallSeconds =
                 Math.max(
                         accounting.getWallSeconds(),
-                        report.getWallSeconds() - MAX_WALL_LAG_SECONDS);
+                        Math.min(report.getWallSeconds(), elapsedSeconds - MAX_WALL_LAG_SECONDS));
         return logged.setWallSeconds(wallSeconds)
                 .setAccountedWallSeconds(accounting.getWallSeconds())
                 .build();
