@@ -47,3 +47,6 @@ The independent testers (models) of later fixes read those fixes' changes of tes
 | 12283ce5 | `endOfTenureDoesNotInterruptAPublication`, two proxies of `ObjectStoreContract`, `reportsAPossiblePublicationOnlyOnceTheManifestWasSent` | Weaker: no publication is asserted, the proxies bypass S3's own method, and no case fails after an applied PUT. dfb077dc tightened them. |
 | 12283ce5 | The mutant `commit_protocol`, and the checker's `decode_retained_stages` | The mutant is easier to detect. The check accepts more retained stages, with a negative control. |
 | 96dc6d06 | `SortTest.shufflesRecordsThatExceedEveryBuffer` | Undivided runs are checked as before. Records of 3 MB must now be refused by a piece, which is a known issue, so equal output after a division is tested only at 1,048,000 bytes. |
+| 2bcfd6c8 | `repeatedJobPublishesAgainIfItsOutputIsDeleted` | The same assertions, but it no longer deletes the output before a worker connects. |
+| 347aa4f8 | `StageEditTest` | Weaker on reuse, as the revert intends. It still excludes stale reuse. |
+| 37846216 | `StoreCopyIT.newLeaderRestoresTheCopies` | Stricter assertions, but it no longer kills the leader before the copies' record commits. |

@@ -437,3 +437,17 @@ at `large` gave the expected digests under `crash`, with 39 revocations and two 
 An independent tester (a model) of recovery saw one resumed job stay stalled for 150 s on full 8 MiB disks after one revocation, with failing restores.
 Only a failed task evicts later stages, and a failed restore does not. The tester also saw three of four `coordinator recover` runs omit 10 to 15 s of a running task's
 compute time, and count the task as recomputed. Neither has been repeated, or has a control.
+
+## 102 seeds at a3329b1b
+
+86 passed. All 12 seeds from 15931 and 16931 failed `commit_protocol`, because cf11cccb had changed the rejects' object id; the checker now reads it from the commit record.
+CI's seeds did not show that. Seeds 9933, 12934, 13933 and 14934 failed `monotonic_times`. The histories of 9933 and 13933 show
+[a regression of the reported wall time](bugs/wall-time-falls-after-quick-recovery.md). All 16 passed one run after their fix.
+
+The campaign before it:
+
+**At `9b33ef1`, 95 of 100 new seeds of all configurations passed, and none had wrong output** (measured on 32 cores, at load averages of up to 170).
+
+- Seeds 8871 to 8873: the wide job was still finishing tasks at the timeout. Side by side, 8872 takes as long on 0.3.0, and passes on both.
+- Seed 13875: the checker's `libfaketime` failed in a worker's log filter.
+- Seed 15875: a failed job deleted the checkpoint of compressed segments whose named files were complete. The checker had missed the completion of that sink, and has been corrected.

@@ -82,6 +82,23 @@ class ProgramDigesterTest {
     }
 
     @Test
+    @ExpectedToFail("The operator => is taken for an output redirection")
+    void coversAPathInAPerlHash() throws IOException {
+        checkEditIsCovered(
+                Files.writeString(
+                        directory.resolve("run.pl"),
+                        "my $config = {panel => '%s/panel.txt'};".formatted(directory)),
+                Files.writeString(directory.resolve("panel.txt"), "1"));
+    }
+
+    @Test
+    @ExpectedToFail("Every word after let is taken for the name of a variable")
+    void omitsAQuotedSecretAfterLet() {
+        assertThat(digestCommand("let key = 'Zq8x1'").keySet())
+                .noneMatch(key -> key.contains("Zq8x1"));
+    }
+
+    @Test
     void coversAnIndexThatIsNamedByItsPrefix() throws IOException {
         checkEditIsCovered(
                 directory.resolve("hg38"), Files.writeString(directory.resolve("hg38.bwt"), "1"));
