@@ -10,6 +10,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
+import io.spotline.storage.OutputMarker;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
@@ -160,6 +161,21 @@ class BackupRestoreTest extends SingleMemberFixture {
         byte[] content = Files.readAllBytes(part);
         content[0] ^= 1;
         Files.write(part, content);
+    }
+
+    @Test
+    void repeatedJobPublishesAgainIfItsOutputIsDeletedBeforeAWorkerConnects() throws Exception {
+        String jobId = restorePublishedJob();
+        LocalFiles.deleteTree(directory.resolve("output"));
+        OutputMarker marker =
+                new OutputMarker(
+                        StorageUris.formatFileUri(directory.resolve("output")),
+                        Identifiers.parseId(jobId));
+        // Unlike a real worker, a scripted one does not retry a task that finds no marker.
+        waitUntil("the leader creates the marker", marker::isVolumeMarked);
+        completeJob(jobId);
+
+        assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
     }
 
     @Test
