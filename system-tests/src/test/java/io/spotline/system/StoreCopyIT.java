@@ -97,6 +97,13 @@ class StoreCopyIT extends WorkerFaultFixture {
     }
 
     @Test
+    void newLeaderCompletesTheJobAndDeletesCopiesThatMayBeUnrecorded() throws Exception {
+        cluster.revokeLeader(List.of());
+
+        assertThat(finishOnNewWorkers().getLeaderChangeCount()).isPositive();
+    }
+
+    @Test
     void newLeaderRestoresTheCopies() throws Exception {
         awaitReplicatedCopyRecord();
         cluster.revokeLeader(List.of());
