@@ -5,6 +5,7 @@ A seed samples from the methods of `ClusterFaults`, so a new one would change ev
 
 import contextlib
 import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -53,7 +54,15 @@ class ExtendedFaults(ClusterFaults):
         self.offer_trigger(method, f"task_crash_{method.lower()}")
 
     def inject_hanging_command(self) -> None:
-        self.offer_trigger("hang", "hanging_command")
+        """Record the fault only if a command creates `taken` in the trigger directory."""
+        trigger = self.recorder.trigger_directory / "hang"
+        with self.reserve_resources("hang"):
+            trigger.mkdir()
+            wait_until((trigger / "taken").exists, TRIGGER_TIMEOUT_SECONDS)
+            withdrawn_trigger = trigger.rename(trigger.with_name("withdrawn"))
+            if (withdrawn_trigger / "taken").exists():
+                self.record_fault("hanging_command", [])
+            shutil.rmtree(withdrawn_trigger)
 
     def inject_broken_worker_restarts(self) -> None:
         """Leave only the misconfigured worker, and restart it once it has failed some tasks."""

@@ -10,6 +10,8 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.net.URL;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -98,7 +100,7 @@ public final class ExternalReads {
                 name ->
                         ProgramVersions.addDigests(
                                 digests, firstDigestsByName.getOrDefault(name, Map.of())));
-        return ExternalValues.confirmDigests(digests);
+        return ExternalValues.confirmDigests(digests, CommandEnvironment.INHERITED);
     }
 
     void recordCall(String readerName, ReadKind kind, @Nullable Object[] operands) {
@@ -113,6 +115,14 @@ public final class ExternalReads {
                                     ? UNPROVEN_NAME
                                     : null;
                     case REFLECTION -> selectsRead(operands) ? UNPROVEN_NAME : null;
+                    case XML -> {
+                        XmlInputs inputs =
+                                new XmlInputs(() -> recordValue(readerName, UNPROVEN_NAME));
+                        for (int index = 1; index < operands.length; index++) {
+                            operands[index] = inputs.observeOperand(operands[index]);
+                        }
+                        yield null;
+                    }
                     case UNRECORDED -> UNPROVEN_NAME;
                     case PATH_OR_WRITE, NONE -> null;
                 };
@@ -144,7 +154,24 @@ public final class ExternalReads {
                                                                         .length()))
                                                 .length())
                                 > MAX_DIGESTED_BYTES;
-        return ExternalValues.digestValues(List.of(exceedsLimit ? UNPROVEN_NAME : name));
+        return ExternalValues.digestValues(
+                List.of(exceedsLimit ? UNPROVEN_NAME : hashAbsentPath(name)));
+    }
+
+    /** A library can test whether a secret is the path of a file. */
+    private static String hashAbsentPath(String name) {
+        if (!name.startsWith(ExternalValues.CONTENT_PREFIX)
+                && !name.startsWith(ExternalValues.TYPE_PREFIX)) {
+            return name;
+        }
+        try {
+            Path path = Path.of(name.substring(name.indexOf(':') + 1));
+            return Files.exists(path)
+                    ? name
+                    : ExternalValues.ABSENT_PREFIX + HashedNames.encodePath(path);
+        } catch (InvalidPathException _) {
+            return UNPROVEN_NAME;
+        }
     }
 
     /** The launcher derives the omitted properties from the paths of the installation. */

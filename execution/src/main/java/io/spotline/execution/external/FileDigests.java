@@ -7,14 +7,47 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** Digests the content of local files. Reads each version of a file once. */
+/** Digests local files and lists directories. Reads each version of them once. */
 final class FileDigests {
-    private static final FileCache<Long> DIGESTS = new FileCache<>();
+    private static final FileCache<Long> DIGESTS = new FileCache<>(/* isSoft= */ false);
+
+    private static final FileCache<Set<String>> NAMES = new FileCache<>(/* isSoft= */ true);
 
     private FileDigests() {}
+
+    /** Like {@link #readNames}, once for each version of {@code directory}. */
+    static Set<String> listNames(Path directory) throws IOException {
+        return Files.isDirectory(directory)
+                ? NAMES.getValue(
+                        List.of(directory), () -> new LinkedHashSet<>(readNames(directory)))
+                : Set.of();
+    }
+
+    /** Returns the sorted entries; none if {@code directory} is absent or a file. */
+    static List<String> readNames(Path directory) throws IOException {
+        String[] names = directory.toFile().list();
+        if (names == null && Files.isDirectory(directory)) {
+            throw new IOException("cannot list directory=" + directory);
+        }
+        return Stream.ofNullable(names).flatMap(Arrays::stream).sorted().toList();
+    }
+
+    static String getFileName(Path file) {
+        return Objects.toString(file.getFileName());
+    }
+
+    /** Returns {@code fileName} without all its extensions. */
+    static String getStem(String fileName) {
+        int dotIndex = fileName.indexOf('.', 1);
+        return dotIndex < 0 ? fileName : fileName.substring(0, dotIndex);
+    }
 
     /** Returns whether {@code path} shows a device, or the state of a process or of the kernel. */
     static boolean isVirtual(Path path) {

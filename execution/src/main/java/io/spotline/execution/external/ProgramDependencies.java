@@ -1,346 +1,206 @@
 package io.spotline.execution.external;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.MatchResult;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
- * Digests what one word of a command denotes, with the words that this leads to: a variable's
- * value, a program's shared libraries, a script's text and modules, and a data file's indexes.
+ * The transitive dependencies of one key: what a variable's value or a file's text names, a
+ * program's shared libraries, and a data file's indexes. A key is an absolute path, {@code $NAME},
+ * a program on the PATH, or starts with one of the prefixes.
  */
 final class ProgramDependencies {
-    /** A larger file that a word only leads to counts by its real path, size and change time. */
-    private static final long MAX_DEPENDENCY_BYTES = 256 << 20;
+    /** Precedes a path that is relative to the search paths of interpreters. */
+    static final String MODULE_PREFIX = "module:";
 
-    private static final int MAX_SCRIPT_BYTES = 1 << 20;
-    private static final Pattern INTERPRETED_FILE =
-            Pattern.compile(
-                    "(?:\\b(?:(?:ba|da|k|z)?sh|source|python[\\d.]*|perl|Rscript|ruby|node|g?awk)|(?<!\\S)\\.)"
-                            + "(?=(?:\\s+-\\S+)*+\\s+['\"]?(?:\\./)?([\\w.-]+))");
-    private static final String ELF_MAGIC = "\177ELF";
-    private static final Pattern SCRIPT_NAME =
-            Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|js|awk)");
-    private static final Pattern OWN_LOCATION =
-            Pattern.compile("dirname|BASH_SOURCE|\\$\\{0%|__file__|__dir|FindBin");
-    private static final Pattern PARENT_DIRECTORY =
-            Pattern.compile("\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname");
-    private static final Pattern IMPORT_STATEMENT =
-            Pattern.compile("\\b(import|use|require\\w*)\\b");
-    private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
-    private static final Pattern LIBRARY_PATH = Pattern.compile("(/.*) \\(0x");
-    private static final List<Path> PATH_DIRECTORIES =
-            Arrays.stream(System.getenv().getOrDefault("PATH", "").split(":", -1))
-                    .map(Path::of)
-                    .filter(Path::isAbsolute)
-                    .toList();
+    /** Precedes hashed names. The digest states which of them exist. */
+    static final String NAMES_PREFIX = "names:";
 
-    /** Commands name these for temporary files. A slash alone is usually an operator. */
-    private static final List<Path> IGNORED_DIRECTORIES =
-            Stream.of("/", "/tmp", "/var/tmp", "/dev/shm", System.getProperty("java.io.tmpdir"))
-                    .map(Path::of)
-                    .toList();
+    /** Precedes a hashed path, and stands for all paths that start with it. */
+    static final String PARTIAL_PATH_PREFIX = "partial:";
 
-    private static final FileCache<List<String>> WORDS = new FileCache<>();
-    private static final FileCache<List<Path>> DIRECTORY_ENTRIES = new FileCache<>();
-    private static final FileCache<Map<String, List<String>>> WORDS_BY_SCRIPT_TEXT =
-            new FileCache<>();
-    private static final Map<Map<String, Object>, List<String>> LIBRARIES_BY_ATTRIBUTES =
-            new ConcurrentHashMap<>();
+    /** Precedes a hashed path, and stands for it with any extension or none. */
+    static final String STEM_PREFIX = "stem:";
 
-    private final HashStream64 hash = Hashing.xxh3_64().hashStream();
-    private final Set<String> visitedWords = new HashSet<>();
-    private boolean isProven = true;
+    private static final int MAX_KEY_COUNT = 4096;
 
-    private ProgramDependencies() {}
+    /** A digest reads the whole file, of which the command may need only a small part. */
+    private static final long MAX_FILE_BYTES = 4L << 30;
 
-    /** Returns 0 if {@code word} denotes nothing, and no digest if it leads to a directory. */
-    static OptionalLong digestWord(String word) {
-        if (!ProgramDigester.isVariable(word)
-                && findPath(word).isEmpty()
-                && listIndexes(word).isEmpty()) {
-            return OptionalLong.of(0);
-        }
-        ProgramDependencies dependencies = new ProgramDependencies();
-        dependencies.addWord(word);
-        return dependencies.isProven
-                ? OptionalLong.of(dependencies.hash.getAsLong())
-                : OptionalLong.empty();
-    }
+    private static final long MAX_TOTAL_BYTES = 16L << 30;
+    private static final Pattern LOG_NAME = Pattern.compile("(.*[._-])?(log|err)(\\.txt)?");
+    private static final Pattern LIBRARY_NAME = Pattern.compile("(lib|ld).*\\.so(\\.\\d+)*");
 
-    private void addWord(String word) {
-        if (!isProven || !visitedWords.add(word)) {
-            return;
-        }
-        if (ProgramDigester.isVariable(word)) {
-            String value = System.getenv(word.substring(1));
-            hash.putLong(ExternalValues.digestText(value));
-            Stream.ofNullable(value).flatMap(ProgramDigester::splitWords).forEach(this::addWord);
-        } else {
-            findPath(word)
-                    .ifPresentOrElse(
-                            this::addPath,
-                            () -> {
-                                hash.putLong(0);
-                                listIndexes(word).forEach(this::addWord);
-                            });
-        }
-    }
+    /** These replace the extension of the indexed file. Other indexes append theirs. */
+    private static final List<String> INDEX_EXTENSIONS = List.of(".dict", ".bai", ".crai");
 
-    private void addPath(Path path) {
-        if (Files.isDirectory(path)) {
-            isProven = false;
-            return;
-        }
+    /** The files that count by their content. */
+    final Set<Path> files = new LinkedHashSet<>();
+
+    /** The files that have the name of a log. They are no part of the digest. */
+    final Set<Path> logs = new HashSet<>();
+
+    private final CommandEnvironment environment;
+    private final List<String> keys = new ArrayList<>();
+    private final Set<String> visitedKeys = new HashSet<>();
+    private final Set<Path> scriptDirectories = new LinkedHashSet<>();
+    private final List<String> values = new ArrayList<>();
+
+    ProgramDependencies(String key, CommandEnvironment environment) {
+        this.environment = environment;
+        addKey(key);
         try {
-            if (visitedWords.size() > 1 && Files.size(path) > MAX_DEPENDENCY_BYTES) {
-                hash.putLong(Files.size(path))
-                        .putString(path.toRealPath().toString())
-                        .putString(Files.getAttribute(path, "unix:ctime").toString());
-            } else {
-                hash.putLong(FileDigests.digestFile(path));
+            for (int index = 0; index < keys.size() && isProven(); index++) {
+                resolveKey(keys.get(index));
             }
-            if (Files.isReadable(path)) {
-                listWords(path).forEach(this::addWord);
-            }
-        } catch (IOException _) {
-            isProven = false;
-        }
-    }
-
-    private static Optional<Path> findPath(String word) {
-        try {
-            if (word.contains("/")) {
-                return Optional.of(Path.of(word))
-                        .filter(
-                                path ->
-                                        path.isAbsolute()
-                                                && !FileDigests.isVirtual(path)
-                                                && !IGNORED_DIRECTORIES.contains(path.normalize()))
-                        .filter(path -> Files.isRegularFile(path) || Files.isDirectory(path));
-            }
-            return PATH_DIRECTORIES.stream()
-                    .map(directory -> directory.resolve(word))
-                    .filter(Files::isRegularFile)
-                    // A shell can also source a file that is not executable.
-                    .min(Comparator.comparing(file -> !Files.isExecutable(file)));
-        } catch (InvalidPathException _) {
-            return Optional.empty();
-        }
-    }
-
-    private static List<String> listWords(Path file) throws IOException {
-        // The list of a program's libraries already includes their own.
-        if (getFileName(file).matches(".*\\.so(\\.\\d+)*")) {
-            return List.of();
-        }
-        List<Path> sources =
-                Stream.concat(
-                                Stream.of(
-                                        file,
-                                        file.resolveSibling("."),
-                                        file.toRealPath().resolveSibling(".")),
-                                PATH_DIRECTORIES.stream().filter(Files::isDirectory))
-                        .toList();
-        return WORDS.getValue(sources, () -> readWords(file));
-    }
-
-    private static List<String> readWords(Path file) throws IOException {
-        String text = readText(file, MAX_SCRIPT_BYTES);
-        if (text.startsWith(ELF_MAGIC)) {
-            return listLibraries(file);
-        }
-        if (isScript(file)) {
-            // The system's scripts, such as zcat, name directories in their messages and fallbacks.
-            Path script = file.toRealPath();
-            return script.startsWith("/usr/bin") || script.startsWith("/bin")
-                    ? List.of()
-                    : listScriptWords(script, text);
-        }
-        return listIndexes(file.toString());
-    }
-
-    /**
-     * A tool finds an index, such as genome.fa.bwt, by appending to {@code prefix}, which need not
-     * exist.
-     */
-    private static List<String> listIndexes(String prefix) {
-        try {
-            Path path = Path.of(prefix);
-            Path directory = path.resolveSibling(".");
-            if (!directory.isAbsolute()
-                    || FileDigests.isVirtual(path)
-                    || !Files.isDirectory(directory)) {
-                return List.of();
-            }
-            return DIRECTORY_ENTRIES
-                    .getValue(List.of(directory), () -> listSiblings(path).toList())
-                    .stream()
-                    .filter(sibling -> getFileName(sibling).startsWith(getFileName(path) + "."))
-                    .map(Path::toString)
-                    .toList();
         } catch (IOException | InvalidPathException _) {
-            // The command cannot open such a path either.
-            return List.of();
+            addKey(UNPROVEN_NAME);
+        }
+        if (exceedsSizeLimit(
+                files.stream().filter(file -> !file.toString().equals(key)).toList())) {
+            addKey(UNPROVEN_NAME);
         }
     }
 
-    /**
-     * Returns the words of the scripts under {@code directory}, and the libraries of its binaries.
-     */
-    static List<String> listSideScriptWords(Path directory, List<String> arguments)
+    static boolean exceedsSizeLimit(Collection<Path> files) {
+        LongSummaryStatistics sizes =
+                files.stream().mapToLong(file -> file.toFile().length()).summaryStatistics();
+        return sizes.getMax() > MAX_FILE_BYTES || sizes.getSum() > MAX_TOTAL_BYTES;
+    }
+
+    static boolean isLog(Path file) {
+        return LOG_NAME.matcher(FileDigests.getFileName(file)).matches()
+                && !Files.isExecutable(file);
+    }
+
+    boolean isProven() {
+        return !visitedKeys.contains(UNPROVEN_NAME) && keys.size() <= MAX_KEY_COUNT;
+    }
+
+    /** Returns 0 if the key denotes nothing, and no digest if the dependencies are unbounded. */
+    OptionalLong computeDigest() {
+        if (!isProven()) {
+            return OptionalLong.empty();
+        }
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        values.forEach(hash::putString);
+        files.forEach(file -> hash.putLong(FileDigests.digestFile(file)));
+        return OptionalLong.of(values.isEmpty() && files.isEmpty() ? 0 : hash.getAsLong());
+    }
+
+    private void addKey(String key) {
+        if (visitedKeys.add(key)) {
+            keys.add(key);
+        }
+    }
+
+    private void resolveKey(String key) throws IOException {
+        if (key.startsWith("/")) {
+            resolvePath(Path.of(key));
+            return;
+        }
+        String prefix = key.startsWith("$") ? "$" : key.substring(0, key.indexOf(':') + 1);
+        String name = key.substring(prefix.length());
+        switch (prefix) {
+            case "$" -> {
+                addKey(ExternalValues.VARIABLE_PREFIX + name);
+                ScriptText value =
+                        environment.parseText(environment.variables.getOrDefault(name, ""));
+                new NameScanner(value, environment).keys.forEach(this::addKey);
+            }
+            case ExternalValues.VARIABLE_PREFIX ->
+                    values.add(
+                            Long.toString(
+                                    SecretDigests.digestValue(
+                                            name, environment.variables.get(name))));
+            case MODULE_PREFIX ->
+                    environment
+                            .listModuleDirectories()
+                            .forEach(directory -> addKey(directory.resolve(name).toString()));
+            case NAMES_PREFIX ->
+                    values.addAll(HashedNames.selectNames(name, environment.listExistingNames()));
+            case PARTIAL_PATH_PREFIX -> addMatches(name, _ -> true);
+            case STEM_PREFIX ->
+                    addMatches(name, suffix -> suffix.isEmpty() || suffix.startsWith("."));
+            default -> environment.findProgram(key).map(Path::toString).ifPresent(this::addKey);
+        }
+    }
+
+    private void addMatches(String encodedPath, Predicate<String> isAcceptedSuffix)
             throws IOException {
-        // In "bash run", the script needs neither an extension nor a shebang.
-        List<String> scriptNames =
-                INTERPRETED_FILE
-                        .matcher(String.join(" ", arguments))
-                        .results()
-                        .map(match -> match.group(1))
-                        .toList();
-        Map<String, List<String>> wordsByText =
-                WORDS_BY_SCRIPT_TEXT.getValue(
-                        PATH_DIRECTORIES.stream().filter(Files::isDirectory).toList(),
-                        ConcurrentHashMap::new);
-        List<String> words = new ArrayList<>();
-        try (Stream<Path> files = Files.walk(directory)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                if (readText(file, ELF_MAGIC.length()).equals(ELF_MAGIC)) {
-                    words.addAll(listInstalledLibraries(file, directory.toRealPath()));
-                } else if (isScript(file) || scriptNames.contains(getFileName(file))) {
-                    words.addAll(
-                            wordsByText.computeIfAbsent(
-                                    readText(file, MAX_SCRIPT_BYTES),
-                                    text -> findWords(listCodeLines(text)).toList()));
-                }
+        HashedNames.findPaths(encodedPath, isAcceptedSuffix).forEach(this::addUnnamedFile);
+    }
+
+    private void addUnnamedFile(Path file) {
+        if (!isLog(file)) {
+            values.add(FileDigests.getFileName(file));
+            addKey(file.toString());
+        }
+    }
+
+    private void resolvePath(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            addKey(UNPROVEN_NAME);
+        } else if (isLog(path)) {
+            logs.add(path);
+        } else if (FileDigests.isStoredFile(path) && files.add(path) && Files.isReadable(path)) {
+            scanFile(path);
+        }
+    }
+
+    private void scanFile(Path file) throws IOException {
+        // The list of a program's libraries already includes their own.
+        if (LIBRARY_NAME.matcher(FileDigests.getFileName(file)).matches()) {
+            return;
+        }
+        ScriptText text = environment.readText(file);
+        if (text.kind == ScriptText.Kind.ELF) {
+            SharedLibraries.listInstalledLibraries(file).forEach(this::addKey);
+            return;
+        }
+        // The system's scripts, such as zcat, name directories in their messages and fallbacks.
+        Path realFile = file.toRealPath();
+        if (realFile.startsWith("/usr/bin") || realFile.startsWith("/bin")) {
+            return;
+        }
+        NameScanner scanner = new NameScanner(text, environment);
+        if (text.canBeCode()) {
+            scriptDirectories.add(realFile.resolveSibling(".").normalize());
+            scriptDirectories.add(file.resolveSibling(".").toRealPath());
+            for (Path directory : scriptDirectories) {
+                scanner.addAdjacentFiles(directory);
             }
         }
-        return words;
+        scanner.keys.forEach(this::addKey);
+        if (text.kind != ScriptText.Kind.SCRIPT) {
+            addIndexes(file);
+        }
     }
 
-    /** Omits the libraries in {@code workingDirectory}, which are side files too. */
-    private static List<String> listInstalledLibraries(Path binary, Path workingDirectory) {
-        try {
-            // Each command has its own hard link, which changes the path and the ctime.
-            Map<String, Object> attributes =
-                    Files.readAttributes(binary, "fileKey,size,lastModifiedTime");
-            List<String> libraries = LIBRARIES_BY_ATTRIBUTES.get(attributes);
-            if (libraries == null) {
-                libraries =
-                        listLibraries(binary).stream()
-                                .filter(library -> !library.startsWith(workingDirectory + "/"))
-                                .toList();
-                LIBRARIES_BY_ATTRIBUTES.put(attributes, libraries);
+    private void addIndexes(Path file) throws IOException {
+        String fileName = FileDigests.getFileName(file);
+        String baseName = fileName.replaceFirst("\\.[^.]*(\\.gz)?$", "");
+        for (String name : FileDigests.listNames(file.resolveSibling("."))) {
+            if (name.startsWith(baseName)
+                    && (name.startsWith(fileName + ".")
+                            || INDEX_EXTENSIONS.contains(name.substring(baseName.length())))) {
+                addUnnamedFile(file.resolveSibling(name));
             }
-            return libraries;
-        } catch (IOException _) {
-            // A directory prevents reuse, and the command still runs.
-            return List.of(workingDirectory.toString());
         }
-    }
-
-    private static boolean isScript(Path file) throws IOException {
-        return SCRIPT_NAME.matcher(getFileName(file)).matches() || readText(file, 2).equals("#!");
-    }
-
-    private static String readText(Path file, int maxBytes) throws IOException {
-        try (InputStream input = FileDigests.openFile(file)) {
-            return new String(input.readNBytes(maxBytes), UTF_8);
-        }
-    }
-
-    private static List<String> listCodeLines(String text) {
-        return text.lines()
-                .filter(line -> !line.matches("\\s*#(?!!).*"))
-                .map(line -> line.replaceFirst("^#!", ""))
-                .toList();
-    }
-
-    private static Stream<String> findWords(List<String> lines) {
-        return lines.stream()
-                .flatMap(ProgramDigester::splitWords)
-                .distinct()
-                .filter(
-                        word ->
-                                ProgramDigester.isVariable(word)
-                                        || word.startsWith("/")
-                                        || findPath(word).isPresent());
-    }
-
-    private static List<String> listScriptWords(Path script, String text) {
-        List<String> lines = listCodeLines(text);
-        boolean usesOwnLocation = OWN_LOCATION.matcher(text).find();
-        if (usesOwnLocation && PARENT_DIRECTORY.matcher(text).find()) {
-            lines =
-                    Stream.concat(lines.stream(), Stream.of(script.resolveSibling(".").toString()))
-                            .toList();
-        }
-        String extension = getFileName(script).replaceFirst("^[^.]*", "");
-        Set<String> siblingNames = new HashSet<>();
-        lines.stream()
-                .filter(line -> usesOwnLocation || IMPORT_STATEMENT.matcher(line).find())
-                .flatMap(line -> FILE_NAME.matcher(line).results())
-                .map(MatchResult::group)
-                .forEach(
-                        name ->
-                                siblingNames.addAll(
-                                        List.of(
-                                                name,
-                                                name + extension,
-                                                name + ".py",
-                                                name + ".pm",
-                                                name.replaceFirst("\\..*", ""))));
-        return Stream.concat(
-                        findWords(lines),
-                        listSiblings(script)
-                                .filter(sibling -> siblingNames.contains(getFileName(sibling)))
-                                .map(Path::toString))
-                .toList();
-    }
-
-    private static List<String> listLibraries(Path program) throws IOException {
-        Process process =
-                new ProcessBuilder("ldd", program.toRealPath().toString())
-                        .redirectError(ProcessBuilder.Redirect.DISCARD)
-                        .start();
-        try (InputStream output = process.getInputStream()) {
-            String listing = new String(output.readAllBytes(), UTF_8);
-            // Status 1 reports a statically linked program.
-            int exitStatus = process.onExit().join().exitValue();
-            if (exitStatus > 1) {
-                throw new IOException(
-                        "ldd %s ended with exitStatus=%d".formatted(program, exitStatus));
-            }
-            return LIBRARY_PATH.matcher(listing).results().map(match -> match.group(1)).toList();
-        }
-    }
-
-    private static Stream<Path> listSiblings(Path file) {
-        return Stream.ofNullable(file.resolveSibling(".").toFile().list())
-                .flatMap(Arrays::stream)
-                .sorted()
-                .map(file::resolveSibling);
-    }
-
-    private static String getFileName(Path file) {
-        return Objects.toString(file.getFileName());
     }
 }

@@ -1,166 +1,188 @@
 package io.spotline.execution.external;
 
+import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
+
 import io.spotline.protocol.ProgramVersions;
-import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Digests what a command names on this machine: each word of its arguments that is a program on the
- * {@code PATH}, an absolute path or an environment variable, with its {@link ProgramDependencies}.
+ * Digests what one process of a command can read on this machine. The worker that checks a resumed
+ * job has neither the arguments nor the side files, so each of their names becomes a key of {@link
+ * ProgramDependencies}. A key contains a name only if it exists, and otherwise its hash.
+ *
+ * <p>An instance is not thread-safe.
  */
 public final class ProgramDigester {
-    private static final Pattern OUTPUT_REDIRECTION =
-            Pattern.compile(">\\s*('/[^']*'|\"/[^\"]*\"|/[^\\s|&;()<>`]*)");
+    /** Each task reports all hashes to the leader. */
+    private static final int MAX_HASHED_NAME_COUNT = 1024;
 
-    /**
-     * An argument's syntax is unknown, so each of these readings counts: quoted, escaped, and as a
-     * list.
-     */
-    private static final List<Pattern> WORD_PATTERNS =
-            Stream.of(
-                            "[^']+",
-                            "[^\"]+",
-                            "(?:\\\\.|[^\\s|&;()<>'\"`])++",
-                            "[^\\s|&;()<>'\"`=,:]+",
-                            "[^'\"=,:]+")
-                    .map(Pattern::compile)
-                    .toList();
+    private static final Map<String, Long> UNPROVEN_DIGESTS = Map.of(UNPROVEN_NAME, 0L);
+    private static final Pattern CONVENTIONAL_VARIABLE = Pattern.compile("[A-Z]++(\\d?_[A-Z]++)*+");
+    private static final Pattern CODE_CHARACTER = Pattern.compile("[\\s(\\[{]");
 
-    /** A secret can follow a list separator or a question mark. */
-    private static final Pattern ABSOLUTE_PATH = Pattern.compile("/[^\\s|&;,:?'\"]{1,1000}");
+    private final CommandEnvironment environment;
+    private final Path workingDirectory;
+    private final SideFileIndex sideFiles;
+    private final Path sideFileDirectory;
+    private final Map<Path, Long> initialSizesByLog = new HashMap<>();
+    private Map<String, Long> initialDigests = Map.of();
 
-    /**
-     * Matches the syntax of shells, and that of os.environ["NAME"], getenv("NAME") and the like.
-     */
-    private static final Pattern VARIABLE_USE =
-            Pattern.compile(
-                    "(?:(?i:\\$?\\b(?:get|print)?env(?:iron)?(?:\\.get)?)[\\s(\\[{.'\"]{1,3}|\\$\\{?)([A-Za-z_]\\w*)");
+    public ProgramDigester(Path workingDirectory, SideFileIndex sideFiles, Path sideFileDirectory) {
+        this(workingDirectory, sideFiles, sideFileDirectory, CommandEnvironment.INHERITED);
+    }
 
-    /** Excludes what a shell sets itself, and the locations of programs and temporary files. */
-    private static final Pattern VARIABLE_WORD =
-            Pattern.compile("\\$(?!(_|PWD|OLDPWD|SHLVL|PATH|TMPDIR)$)[A-Za-z_]\\w*");
+    ProgramDigester(
+            Path workingDirectory,
+            SideFileIndex sideFiles,
+            Path sideFileDirectory,
+            CommandEnvironment environment) {
+        this.workingDirectory = workingDirectory;
+        this.sideFiles = sideFiles;
+        this.sideFileDirectory = sideFileDirectory;
+        this.environment = environment;
+    }
 
-    private static final Pattern ARITHMETIC =
-            Pattern.compile("\\(\\(.*?\\)\\)|(?<=\\blet\\s)[^;\\n]*");
-
-    /**
-     * Captures the value in ${NAME:-value} by lookahead, because it can contain another default.
-     */
-    private static final Pattern DEFAULT_VALUE =
-            Pattern.compile("\\$\\{[\\w@*]+:?[-=+](?=([^}]*))");
-
-    /** Captures the directory before an absolute path's first wildcard, brace or substitution. */
-    private static final Pattern EXPANDED_PATH =
-            Pattern.compile("^(/[^*?\\[{$]*/)[^/\\s|&;<>:,*?\\[{$]*+[*?\\[{$]");
-
-    /** Elsewhere, a tilde without a slash is usually an operator of awk, Perl or R. */
-    private static final Pattern BARE_TILDE =
-            Pattern.compile("(?<=\\b(?:cd|pushd) )~(?![\\w/])|(?<=\\w=)~(?=[;\\n]|$)");
-
-    /** In awk's $5 ~/,/, a split at the list separator would yield the home directory. */
-    private static final Pattern MATCH_OPERATOR = Pattern.compile("~(?=/[,=])");
-
-    private ProgramDigester() {}
-
-    /**
-     * Returns what the scripts and binaries among the side files in {@code workingDirectory} name,
-     * as further arguments for {@link #digestPrograms}.
-     */
-    public static List<String> listSideScriptWords(Path workingDirectory, List<String> arguments)
-            throws IOException {
-        return ProgramDependencies.listSideScriptWords(workingDirectory, arguments);
+    /** Call before the process starts. {@code extraArguments} can differ for each process. */
+    public Map<String, Long> digestPrograms(List<String> arguments, List<String> extraArguments) {
+        try {
+            initialDigests = scanCommand(parseArguments(arguments), parseArguments(extraArguments));
+        } catch (IOException | InvalidPathException _) {
+            // The command still runs.
+            initialDigests = UNPROVEN_DIGESTS;
+        }
+        return initialDigests;
     }
 
     /**
-     * Returns the digest of each variable, absolute path and program among {@code arguments}'
-     * words.
+     * Call after the process has ended. A file that has changed has no single version, and a log
+     * that has not changed can be an input: both give an unproven result.
      */
-    public static Map<String, Long> digestPrograms(List<String> arguments) {
-        Map<String, Long> digests =
-                ExternalValues.digestValues(
-                        arguments.stream()
-                                .flatMap(ProgramDigester::splitWords)
-                                .filter(word -> !word.isEmpty())
-                                .distinct()
-                                .toList());
-        // An absolute path without a file counts, because the file can appear later.
-        digests.entrySet()
-                .removeIf(
-                        entry ->
-                                entry.getValue() == 0
-                                        && !entry.getKey().equals(ProgramVersions.UNPROVEN_NAME)
-                                        && !isUnderExistingDirectory(entry.getKey()));
+    public Map<String, Long> confirmDigests() {
+        return initialSizesByLog.entrySet().stream()
+                        .anyMatch(log -> log.getKey().toFile().length() == log.getValue())
+                ? UNPROVEN_DIGESTS
+                : ExternalValues.confirmDigests(initialDigests, environment);
+    }
+
+    private List<ScriptText> parseArguments(List<String> arguments) {
+        return arguments.stream().map(environment::parseText).toList();
+    }
+
+    private Map<String, Long> scanCommand(
+            List<ScriptText> fixedArguments, List<ScriptText> extraArguments) throws IOException {
+        List<ScriptText> arguments = concatenateLists(fixedArguments, extraArguments);
+        List<ScriptText> varyingTexts =
+                concatenateLists(extraArguments, readGeneratedScripts(arguments));
+        List<ScriptText> fixedTexts =
+                concatenateLists(
+                        fixedArguments,
+                        sideFiles.listTexts(
+                                sideFileDirectory,
+                                concatenateLists(fixedArguments, varyingTexts),
+                                environment));
+        Set<String> keys = new HashSet<>(sideFiles.listLibraries(sideFileDirectory));
+        Set<String> argumentKeys = new HashSet<>();
+        for (ScriptText text : concatenateLists(fixedTexts, varyingTexts)) {
+            NameScanner scanner = new NameScanner(text, environment);
+            keys.addAll(scanner.keys);
+            if (arguments.contains(text)) {
+                argumentKeys.addAll(scanner.keys);
+            }
+            addHashedNames(keys, List.copyOf(scanner.absentDirectoryNames));
+        }
+        addHashedNames(keys, listFixedNames(fixedTexts));
+        addHashedNames(
+                keys, varyingTexts.stream().flatMap(ProgramDigester::listVariables).toList());
+        return digestKeys(keys, argumentKeys);
+    }
+
+    /** Returns the named scripts that the job's function has written to the working directory. */
+    private List<ScriptText> readGeneratedScripts(List<ScriptText> arguments) throws IOException {
+        List<ScriptText> scripts = new ArrayList<>();
+        for (String name : FileDigests.readNames(workingDirectory)) {
+            if (arguments.stream().anyMatch(argument -> argument.containsName(name))) {
+                Path file = workingDirectory.resolve(name);
+                if (!Files.exists(sideFileDirectory.resolve(name))
+                        && Files.isRegularFile(file)
+                        && ScriptText.isScript(file)) {
+                    scripts.add(ScriptText.readFile(file, environment.variables));
+                }
+            }
+        }
+        return scripts;
+    }
+
+    private static List<String> listFixedNames(List<ScriptText> texts) {
+        return Stream.<Function<ScriptText, Stream<String>>>of(
+                        text -> text.dollarVariables.stream(),
+                        ProgramDigester::listVariables,
+                        text ->
+                                Stream.concat(
+                                        text.identifiers.stream(), text.programWords.stream()))
+                .flatMap(listNames -> texts.stream().flatMap(listNames))
+                .distinct()
+                .limit(MAX_HASHED_NAME_COUNT)
+                .toList();
+    }
+
+    /** Omits what can be data, such as a sample's name, which would add a key for each process. */
+    private static Stream<String> listVariables(ScriptText text) {
+        return Stream.concat(
+                text.dollarVariables.stream(),
+                CODE_CHARACTER.matcher(text.code).find()
+                        ? text.identifiers.stream().filter(CONVENTIONAL_VARIABLE.asMatchPredicate())
+                        : Stream.empty());
+    }
+
+    private static void addHashedNames(Set<String> keys, List<String> names) {
+        if (!names.isEmpty()) {
+            keys.add(ProgramDependencies.NAMES_PREFIX + HashedNames.encodeNames(names));
+        }
+    }
+
+    /** Reads no file if the result is unproven. A file among {@code argumentKeys} has no limit. */
+    private Map<String, Long> digestKeys(Set<String> keys, Set<String> argumentKeys) {
+        if (keys.size() > ProgramVersions.MAX_FILE_COUNT) {
+            return UNPROVEN_DIGESTS;
+        }
+        Map<String, ProgramDependencies> dependenciesByKey = new HashMap<>();
+        Set<Path> indirectFiles = new HashSet<>();
+        for (String key : keys) {
+            ProgramDependencies dependencies = new ProgramDependencies(key, environment);
+            if (!dependencies.isProven()) {
+                return UNPROVEN_DIGESTS;
+            }
+            indirectFiles.addAll(dependencies.files);
+            dependencies.logs.forEach(log -> initialSizesByLog.put(log, log.toFile().length()));
+            if (dependencies.logs.stream().noneMatch(log -> log.toString().equals(key))) {
+                dependenciesByKey.put(key, dependencies);
+            }
+        }
+        indirectFiles.removeIf(file -> argumentKeys.contains(file.toString()));
+        if (ProgramDependencies.exceedsSizeLimit(indirectFiles)) {
+            return UNPROVEN_DIGESTS;
+        }
+        Map<String, Long> digests = new HashMap<>();
+        dependenciesByKey.forEach(
+                (key, dependencies) ->
+                        digests.put(key, dependencies.computeDigest().orElseThrow()));
         return digests;
     }
 
-    /** Any other word that starts with a slash can be a secret, which must not be stored. */
-    private static boolean isUnderExistingDirectory(String word) {
-        int slashIndex = word.indexOf('/', 2);
-        return ABSOLUTE_PATH.matcher(word).matches()
-                && slashIndex > 0
-                && new File(word.substring(0, slashIndex)).isDirectory();
-    }
-
-    static boolean isVariable(String word) {
-        return VARIABLE_WORD.matcher(word).matches();
-    }
-
-    /** Returns each variable as {@code $NAME}. */
-    static Stream<String> splitWords(String argument) {
-        String text = OUTPUT_REDIRECTION.matcher(argument).replaceAll(" ");
-        text = MATCH_OPERATOR.matcher(text).replaceAll(" ");
-        text = BARE_TILDE.matcher(text).replaceAll("~/");
-        Stream<String> texts =
-                Stream.concat(
-                        Stream.of(text),
-                        DEFAULT_VALUE.matcher(text).results().map(match -> match.group(1)));
-        // In arithmetic, a variable needs no dollar sign.
-        String withDollarSigns =
-                ARITHMETIC
-                        .matcher(argument)
-                        .replaceAll(
-                                match ->
-                                        Matcher.quoteReplacement(
-                                                match.group().replaceAll("\\w+", " \\$$0 ")));
-        return Stream.concat(
-                        Stream.concat(
-                                Stream.of(argument),
-                                VARIABLE_USE
-                                        .matcher(withDollarSigns)
-                                        .results()
-                                        .map(match -> "$" + match.group(1))),
-                        texts.flatMap(ProgramDigester::matchWords))
-                // An option can precede a path without a separator, as in -f/path.
-                .flatMap(
-                        word ->
-                                Stream.of(
-                                        word,
-                                        word.replace("\\", "").replaceFirst("^[-@][^/]*/", "/")))
-                .map(
-                        word ->
-                                word.startsWith("~/")
-                                        ? System.getenv("HOME") + word.substring(1)
-                                        : word)
-                .flatMap(
-                        word ->
-                                Stream.concat(
-                                        Stream.of(word),
-                                        EXPANDED_PATH
-                                                .matcher(word)
-                                                .results()
-                                                .map(match -> match.group(1))));
-    }
-
-    private static Stream<String> matchWords(String text) {
-        return WORD_PATTERNS.stream()
-                .flatMap(pattern -> pattern.matcher(text).results())
-                .map(MatchResult::group);
+    private static List<ScriptText> concatenateLists(
+            List<ScriptText> first, List<ScriptText> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

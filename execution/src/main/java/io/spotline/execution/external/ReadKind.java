@@ -50,7 +50,12 @@ public enum ReadKind {
             "javax/(naming/|tools/|sql/DataSource\\.|net/[\\w/]*SocketFactory\\.createSocket)",
             "(javax/xml/(parsers/\\w+\\.parse|transform/stream/StreamSource\\.<init>)|org/xml/sax/(XMLReader\\.parse|InputSource\\.<init>))\\(Ljava/lang/String;",
             "(javax|org)/xml/[\\w/]*Source\\.setSystemId",
+            "javax/xml/validation/SchemaFactory\\.newSchema\\([)\\[]",
             "[^.]*\\.define(Hidden)?Class"),
+    /** Parses a document that can refer to another. */
+    XML(
+            "(javax|org)/xml/[\\w/]*\\.(parse|createXML\\w*Reader|transform|new\\w+|validate|evaluate\\w*)\\([^)]*(Ljava/io/(InputStream|Reader)|Source);",
+            "(javax/xml/parsers|org/xml/sax)/\\w*\\.set(Attribute|Property|Feature)\\("),
     NONE("");
 
     private static final Map<String, ReadKind> KINDS_BY_JDK_METHOD = new ConcurrentHashMap<>();

@@ -53,7 +53,8 @@ public final class ReadProbes {
      * Called by a job's class before the call.
      *
      * @param operands the receiver, except of a constructor, and the arguments; null for a
-     *     primitive
+     *     primitive. For {@link ReadKind#XML}, the call gets the arguments that are in it
+     *     afterwards.
      */
     public static void reportCall(
             @Nullable Object[] operands,
@@ -98,21 +99,29 @@ public final class ReadProbes {
         for (int index = types.size() - 1; index >= 0; index--) {
             code.storeLocal(types.get(index), firstSlot + 2 * index);
         }
-        for (int index = 0; index < types.size(); index++) {
-            code.loadLocal(types.get(index), firstSlot + 2 * index);
-        }
-        code.loadConstant(types.size()).anewarray(CD_Object);
+        ReadKind kind = ReadKind.classifyMember(call.method());
+        int arraySlot = firstSlot + 2 * types.size();
+        code.loadConstant(types.size()).anewarray(CD_Object).dup().astore(arraySlot);
         for (int index = 0; index < types.size(); index++) {
             if (types.get(index) == TypeKind.REFERENCE) {
                 code.dup().loadConstant(index).aload(firstSlot + 2 * index).aastore();
             }
         }
         MethodModel reader = original.parent().orElseThrow();
-        addReport(
-                code,
-                ReadKind.classifyMember(call.method()),
-                reader.parent().orElseThrow().thisClass(),
-                reader.methodName());
+        addReport(code, kind, reader.parent().orElseThrow().thisClass(), reader.methodName());
+        int receiverCount = types.size() - call.typeSymbol().parameterCount();
+        for (int index = 0; index < types.size(); index++) {
+            if (kind == ReadKind.XML
+                    && index >= receiverCount
+                    && types.get(index) == TypeKind.REFERENCE) {
+                code.aload(arraySlot)
+                        .loadConstant(index)
+                        .aaload()
+                        .checkcast(call.typeSymbol().parameterType(index - receiverCount));
+            } else {
+                code.loadLocal(types.get(index), firstSlot + 2 * index);
+            }
+        }
     }
 
     private static void addReport(

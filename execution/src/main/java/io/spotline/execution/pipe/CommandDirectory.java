@@ -4,8 +4,8 @@ import io.spotline.api.Command;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.TaskEnvironment;
-import io.spotline.execution.external.ExternalValues;
 import io.spotline.execution.external.ProgramDigester;
+import io.spotline.execution.external.SideFileIndex;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.ChecksummedFile;
@@ -32,8 +32,9 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles.@Nullable Links sideFiles;
-    private final List<String> sideScriptWords;
-    private Map<String, Long> programDigests = Map.of();
+    private final Path linkDirectory;
+    private final SideFileIndex sideFileIndex;
+    private @Nullable ProgramDigester digester;
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
@@ -46,18 +47,16 @@ final class CommandDirectory implements Closeable {
                 Files.createTempDirectory(
                         context.task().getEnvironment().getScratchDirectory(), "pipe");
         workingDirectory = Files.createDirectory(root.resolve("work"));
-        sideFiles =
-                command.sideFileGlobs().isEmpty()
-                        ? null
-                        : SideFiles.getFiles(context)
-                                .linkFiles(
-                                        workingDirectory,
-                                        Files.createDirectory(root.resolve("links")));
-        sideScriptWords =
-                sideFiles == null
-                        ? List.of()
-                        : ProgramDigester.listSideScriptWords(
-                                workingDirectory, command.arguments());
+        linkDirectory = root.resolve("links");
+        if (command.sideFileGlobs().isEmpty()) {
+            sideFiles = null;
+            sideFileIndex = new SideFileIndex();
+        } else {
+            SideFiles copy = SideFiles.getFiles(context);
+            sideFiles = copy.linkFiles(workingDirectory, Files.createDirectory(linkDirectory));
+            // The replacement of a damaged copy gets a new index.
+            sideFileIndex = context.getSharedTable(copy, SideFileIndex::new);
+        }
     }
 
     Path getWorkingDirectory() {
@@ -74,10 +73,8 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        programDigests =
-                ProgramDigester.digestPrograms(
-                        Stream.concat(arguments.stream(), sideScriptWords.stream()).toList());
-        recordDigests(programDigests);
+        digester = new ProgramDigester(workingDirectory, sideFileIndex, linkDirectory);
+        recordDigests(digester.digestPrograms(command.arguments(), extraArguments));
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         context.task().startSignalSentinel();
         process =
@@ -101,8 +98,7 @@ final class CommandDirectory implements Closeable {
         Objects.requireNonNull(process).finishProcess();
         close();
         verifySideFiles();
-        // A file that changes meanwhile, such as the command's own output, has no single version.
-        recordDigests(ExternalValues.confirmDigests(programDigests));
+        recordDigests(Objects.requireNonNull(digester).confirmDigests());
     }
 
     private void recordDigests(Map<String, Long> digests) {

@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgramDigesterTest {
     @TempDir Path directory;
@@ -27,12 +27,12 @@ class ProgramDigesterTest {
         Path log = Files.writeString(directory.resolve("score.log"), "first");
         List<String> arguments =
                 List.of("bash", "-c", "sort|python3 '%s' 2>> %s".formatted(script, log));
-        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
+        Map<String, Long> digest = digestArguments(arguments);
 
         Files.writeString(log, "second");
-        assertThat(ProgramDigester.digestPrograms(arguments)).isEqualTo(digest);
+        assertThat(digestArguments(arguments)).isEqualTo(digest);
         Files.writeString(script, "print(20)");
-        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
+        assertThat(digestArguments(arguments)).isNotEqualTo(digest);
     }
 
     @ParameterizedTest
@@ -48,10 +48,10 @@ class ProgramDigesterTest {
     void coversPathInAnySyntax(String command, String fileName) throws IOException {
         Path file = Files.writeString(directory.resolve(fileName), "1");
         List<String> arguments = List.of("bash", "-c", command.formatted(file));
-        Map<String, Long> digest = ProgramDigester.digestPrograms(arguments);
+        Map<String, Long> digest = digestArguments(arguments);
 
         Files.writeString(file, "20");
-        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digest);
+        assertThat(digestArguments(arguments)).isNotEqualTo(digest);
     }
 
     @ParameterizedTest
@@ -72,7 +72,6 @@ class ProgramDigesterTest {
     }
 
     @Test
-    @ExpectedToFail("The system calls of a command are not traced")
     void coversAPathThatAProgramComputes() throws IOException {
         checkEditIsCovered(
                 Files.writeString(
@@ -82,7 +81,6 @@ class ProgramDigesterTest {
     }
 
     @Test
-    @ExpectedToFail("The operator => is taken for an output redirection")
     void coversAPathInAPerlHash() throws IOException {
         checkEditIsCovered(
                 Files.writeString(
@@ -92,7 +90,6 @@ class ProgramDigesterTest {
     }
 
     @Test
-    @ExpectedToFail("Every word after let is taken for the name of a variable")
     void omitsAQuotedSecretAfterLet() {
         assertThat(digestCommand("let key = 'Zq8x1'").keySet())
                 .noneMatch(key -> key.contains("Zq8x1"));
@@ -107,11 +104,19 @@ class ProgramDigesterTest {
     @Test
     void listsTheWordsOfSideScripts() throws IOException {
         Files.writeString(
-                directory.resolve("run"), "#!/bin/sh\ncat /data/panel.txt ~/sites.txt $DEPTH");
+                directory.resolve("run"),
+                "#!/bin/sh\ncat %s/panel.txt ~/sites.txt $DEPTH".formatted(directory));
+        Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
+        Path sites = Files.writeString(directory.resolve("sites.txt"), "1");
         Files.writeString(directory.resolve("notes.txt"), "sort");
 
-        assertThat(ProgramDigester.listSideScriptWords(directory, List.of()))
-                .contains("cat", "/data/panel.txt", System.getenv("HOME") + "/sites.txt", "$DEPTH")
+        assertThat(
+                        digestArguments(
+                                        List.of("./run"),
+                                        directory,
+                                        Map.of("HOME", directory.toString(), "DEPTH", "1"))
+                                .keySet())
+                .contains("cat", panel.toString(), sites.toString(), "$DEPTH")
                 .doesNotContain("sort");
     }
 
@@ -164,25 +169,32 @@ class ProgramDigesterTest {
     void listsTheInstalledLibrariesOfASideBinary() throws IOException {
         copyJavaLauncher();
 
-        assertThat(ProgramDigester.listSideScriptWords(directory, List.of()))
+        assertThat(digestArguments(List.of("./java"), directory.resolve("bin"), Map.of()).keySet())
                 .anyMatch(word -> word.contains("/libc.so"))
                 .noneMatch(word -> word.startsWith(directory.toString()));
     }
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"bash run", "/bin/sh -e ./run", "bash -c . ./run", "bash -c source run"})
+            strings = {
+                "bash run",
+                "/bin/sh -e ./run",
+                "bash -c . ./run",
+                "bash -c source run",
+                "bash -euo pipefail run",
+                "awk -v depth=1 -f run"
+            })
     void listsTheWordsOfASideFileThatAnInterpreterRuns(String command) throws IOException {
-        Files.writeString(directory.resolve("run"), "cat /data/panel.txt");
+        Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
+        Files.writeString(directory.resolve("run"), "cat " + panel);
         Files.writeString(directory.resolve("password"), "a$secret");
 
-        assertThat(ProgramDigester.listSideScriptWords(directory, List.of(command)))
-                .contains("/data/panel.txt")
+        assertThat(digestArguments(List.of(command), directory, Map.of("secret", "1")).keySet())
+                .contains(panel.toString())
                 .doesNotContain("$secret");
     }
 
     @Test
-    @ExpectedToFail("Only a parser of the script's language can identify a trailing comment")
     void ignoresADirectoryInATrailingComment() throws IOException {
         Path script = Files.writeString(directory.resolve("run.sh"), "sort # from /usr/bin");
 
@@ -190,29 +202,78 @@ class ProgramDigesterTest {
                 .doesNotContainKey(ProgramVersions.UNPROVEN_NAME);
     }
 
+    private static Map<String, Long> digestArguments(List<String> arguments) {
+        return digestArguments(arguments, Path.of("/spotline-absent-directory"), Map.of());
+    }
+
+    private static Map<String, Long> digestArguments(
+            List<String> arguments, Path sideFileDirectory, Map<String, String> extraVariables) {
+        Map<String, String> variables = new HashMap<>(System.getenv());
+        variables.putAll(extraVariables);
+        return new ProgramDigester(
+                        sideFileDirectory,
+                        new SideFileIndex(),
+                        sideFileDirectory,
+                        new CommandEnvironment(variables))
+                .digestPrograms(arguments, List.of());
+    }
+
     private static Map<String, Long> digestCommand(String command) {
-        return ProgramDigester.digestPrograms(List.of(command));
+        return digestArguments(List.of(command));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--key=abc/Zq8/x1",
+                "/Zq8x1",
+                "/Zq8/x1",
+                "--options=cache=%s/absent,key=Zq8x1",
+                "%s/Zq8x1",
+                "%s/Zq8/x1",
+                "%s/Zq8.log",
+                "pass$Zq8x1",
+                "login(('user', 'Zq8x1'))"
+            })
+    void omitsASecretInAnySyntax(String argument) {
+        assertThat(digestCommand(argument.formatted(directory)).keySet())
+                .doesNotContain(ProgramVersions.UNPROVEN_NAME)
+                .noneMatch(key -> key.contains("Zq8"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"panel.txt", "v2/panel.txt", "panel,1.txt"})
+    void coversAFileThatAppearsLater(String name) throws IOException {
+        Path file = directory.resolve(name);
+        Map<String, Long> digests = digestCommand(file.toString());
+        Files.createDirectories(file.getParent());
+        Files.writeString(file.resolveSibling("unrelated.txt"), "1");
+        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+
+        Files.writeString(file, "1");
+        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+    }
+
+    /** One run of ldd for each binary would exceed the limit of runs, and prevent reuse. */
     @Test
-    void omitsASecretWithASlash() {
-        assertThat(
-                        ProgramDigester.digestPrograms(
-                                List.of("--key=abc/Zq8/x1", "/Zq8x1", directory + "/absent")))
-                .containsOnlyKeys(directory + "/absent");
+    void listsTheLibrariesOfManySideBinariesOnce() throws IOException {
+        for (int index = 0; index < 200; index++) {
+            Files.copy(Path.of("/bin/true"), directory.resolve("tool" + index));
+        }
+        Files.copy(Path.of("/bin/bash"), directory.resolve("tool200"));
+
+        assertThat(digestArguments(List.of("./tool1"), directory, Map.of()).keySet())
+                .containsAll(SharedLibraries.listLibraries(Path.of("/bin/bash")));
     }
 
-    @Test
-    void omitsASecretAfterAPath() {
-        assertThat(digestCommand("--options=cache=" + directory + "/absent,key=Zq8x1"))
-                .containsOnlyKeys(directory + "/absent");
-    }
-
-    /** A hard link gives the two targets an equal size and ctime on any file system. */
     @Test
     void coversTheTargetOfASymlinkToALargeIndex() throws IOException {
         Path firstTarget = createLargeFile("v1");
-        Path secondTarget = Files.createLink(directory.resolve("v2"), firstTarget);
+        Path secondTarget = createLargeFile("v2");
+        try (RandomAccessFile file = new RandomAccessFile(secondTarget.toFile(), "rw")) {
+            file.seek(280 << 20);
+            file.write(1);
+        }
         Path index = Files.createSymbolicLink(directory.resolve("hg38.bwt"), firstTarget);
         Map<String, Long> digests = digestCommand(directory + "/hg38");
 
@@ -222,7 +283,6 @@ class ProgramDigesterTest {
     }
 
     @Test
-    @ExpectedToFail("A dependency of over 256 MiB counts by its metadata")
     void acceptsAnIdenticalCopyOfALargeIndex() throws IOException {
         Path index = Files.createSymbolicLink(directory.resolve("hg38.bwt"), createLargeFile("v1"));
         Map<String, Long> digests = digestCommand(directory + "/hg38");
@@ -242,16 +302,16 @@ class ProgramDigesterTest {
     /** Reading the sparse terabyte would exceed the timeout. */
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void coversALargeIndexWithoutReadingIt() throws IOException {
+    void hugeIndexPreventsReuseWithoutBeingRead() throws IOException {
         Path index = directory.resolve("hg38.bwt");
         try (RandomAccessFile file = new RandomAccessFile(index.toFile(), "rw")) {
             file.setLength(1L << 40);
         }
-        checkEditIsCovered(directory.resolve("hg38"), index);
+        assertThat(digestCommand(directory + "/hg38")).containsKey(ProgramVersions.UNPROVEN_NAME);
     }
 
     private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {
-        Map<String, Long> digests = ProgramDigester.digestPrograms(List.of(namedFile.toString()));
+        Map<String, Long> digests = digestArguments(List.of(namedFile.toString()));
         assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
 
         Files.writeString(editedFile, "20");
@@ -270,10 +330,10 @@ class ProgramDigesterTest {
     void coversSharedLibraries() throws IOException {
         copyJavaLauncher();
         List<String> arguments = List.of(directory + "/bin/java");
-        Map<String, Long> digests = ProgramDigester.digestPrograms(arguments);
+        Map<String, Long> digests = digestArguments(arguments);
 
         Files.write(directory.resolve("lib/libjli.so"), new byte[1], StandardOpenOption.APPEND);
-        assertThat(ProgramDigester.digestPrograms(arguments)).isNotEqualTo(digests);
+        assertThat(digestArguments(arguments)).isNotEqualTo(digests);
     }
 
     @ParameterizedTest
@@ -291,18 +351,26 @@ class ProgramDigesterTest {
                 "printenv DEPTH"
             })
     void coversVariableInAnySyntax(String argument) {
-        assertThat(ProgramDigester.digestPrograms(List.of(argument))).containsKey("$DEPTH");
+        assertThat(digestArguments(List.of(argument), directory, Map.of("DEPTH", "1")))
+                .containsKey("$DEPTH");
+
+        Map<String, Long> digests = digestCommand(argument);
+        Map<String, String> variables = new HashMap<>(System.getenv());
+        variables.put("UNRELATED", "1");
+        assertThat(ExternalValues.digestValues(digests.keySet(), new CommandEnvironment(variables)))
+                .isEqualTo(digests);
+        variables.put("DEPTH", "1");
+        assertThat(ExternalValues.digestValues(digests.keySet(), new CommandEnvironment(variables)))
+                .isNotEqualTo(digests);
     }
 
     @Test
     void directoryProvesNothingUnlessItIsForTemporaryFiles() {
-        assertThat(
-                        ProgramVersions.combineDigests(
-                                ProgramDigester.digestPrograms(List.of("--db=" + directory))))
+        assertThat(ProgramVersions.combineDigests(digestArguments(List.of("--db=" + directory))))
                 .isEmpty();
         assertThat(
                         ProgramVersions.combineDigests(
-                                ProgramDigester.digestPrograms(
+                                digestArguments(
                                         List.of(
                                                 "sort -T /tmp /dev/stdin | awk '{print $NF / 2}'"))))
                 .hasSize(1);
@@ -310,7 +378,7 @@ class ProgramDigesterTest {
 
     @Test
     void findsProgramsOnThePath() {
-        assertThat(ProgramDigester.digestPrograms(List.of("cat")))
-                .isNotEqualTo(ProgramDigester.digestPrograms(List.of("spotline-absent-program")));
+        assertThat(digestArguments(List.of("cat")))
+                .isNotEqualTo(digestArguments(List.of("spotline-absent-program")));
     }
 }

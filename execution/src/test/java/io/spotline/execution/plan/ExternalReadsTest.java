@@ -59,6 +59,32 @@ class ExternalReadsTest {
         assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new org.xml.sax.InputSource(new StringReader(text)));",
+                "javax.xml.parsers.SAXParserFactory.newInstance().newSAXParser().parse(new ByteArrayInputStream(text.getBytes(\"UTF-16\")), new org.xml.sax.helpers.DefaultHandler());",
+                "var reader = javax.xml.stream.XMLInputFactory.newInstance().createXMLStreamReader(new StringReader(text)); while (reader.hasNext()) reader.next();",
+                "javax.xml.transform.TransformerFactory.newInstance().newTransformer().transform(new javax.xml.transform.stream.StreamSource(new StringReader(text)), new javax.xml.transform.dom.DOMResult());"
+            })
+    void xmlDocumentPreventsReuseOnlyWithAnExternalEntity(String statement) throws Exception {
+        String body =
+                "{ String text = \"<!DOCTYPE a [<!ENTITY e %s 'file:\" + FILE + \"'>]><a>&e;</a>\"; %s return 0; }";
+
+        assertThat(recordReads(body.formatted("", statement))).isEmpty();
+        assertThat(recordReads(body.formatted("SYSTEM", statement)))
+                .containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @Test
+    void omitsTheNameOfAnAbsentFile() throws Exception {
+        assertThat(recordReads("new File(\"Zq8/x1\").exists()").keySet())
+                .singleElement()
+                .asString()
+                .isNotEmpty()
+                .doesNotContain("Zq8");
+    }
+
     @Test
     void recordsVariablesAndPropertiesByName() throws Exception {
         Map<String, Long> digests =

@@ -1,0 +1,106 @@
+package io.spotline.execution.external;
+
+import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Finds everything on this machine that has one of the names in a text. */
+final class NameScanner {
+    private static final Pattern NATIVE_MODULE_NAME = Pattern.compile(".*\\.(so|node)");
+    private static final Pattern HOME_LOOKUP =
+            Pattern.compile("\\bHOME\\b|\\bhome(dir)?\\(|['\"]~/?['\"]");
+    private static final Pattern OWN_LOCATION =
+            Pattern.compile(
+                    "dirname|BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta");
+    private static final Pattern PARENT_OR_WILDCARD =
+            Pattern.compile(
+                    "\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname"
+                            + "|[\\w})\"]/[\\w.-]*+\"?[*?${]|\\*\\.[a-z]|glob\\b|(list|scan|iter|open|read)dir");
+
+    /** The keys of {@link ProgramDependencies}. */
+    final Set<String> keys = new LinkedHashSet<>();
+
+    final Set<String> absentDirectoryNames;
+    private final ScriptText text;
+
+    NameScanner(ScriptText text, CommandEnvironment environment) throws IOException {
+        this.text = text;
+        PathScanner paths = new PathScanner(text, environment);
+        keys.addAll(paths.keys);
+        absentDirectoryNames = paths.absentNames;
+        if (!text.canBeCode()) {
+            return;
+        }
+        text.substitutedVariables.stream()
+                .filter(environment::hasRelevantVariable)
+                .forEach(name -> keys.add(ExternalValues.VARIABLE_PREFIX + name));
+        text.identifiers.stream()
+                .filter(name -> environment.hasRelevantVariable(name) && !name.equals("HOME"))
+                .forEach(name -> keys.add("$" + name));
+        text.programWords.stream()
+                .filter(environment.listProgramNames()::contains)
+                .forEach(keys::add);
+        for (Path directory : environment.listModuleDirectories()) {
+            for (Path file : findFiles(directory, false)) {
+                keys.add(ProgramDependencies.MODULE_PREFIX + directory.relativize(file));
+            }
+        }
+        String home = environment.variables.getOrDefault("HOME", "");
+        if (home.startsWith("/") && HOME_LOOKUP.matcher(text.code).find()) {
+            for (Path file : findFiles(Path.of(home), true)) {
+                keys.add(ExternalValues.VARIABLE_PREFIX + "HOME");
+                keys.add(file.toString());
+            }
+        }
+    }
+
+    /** Adds what the text names relative to {@code directory}, which holds it or its importer. */
+    void addAdjacentFiles(Path directory) throws IOException {
+        boolean usesOwnLocation = OWN_LOCATION.matcher(text.code).find();
+        if (usesOwnLocation && PARENT_OR_WILDCARD.matcher(text.code).find()) {
+            keys.add(UNPROVEN_NAME);
+        }
+        findFiles(directory, usesOwnLocation).forEach(file -> keys.add(file.toString()));
+    }
+
+    /** If the text {@code computesPaths} in the directory, prefixes and directories count too. */
+    private List<Path> findFiles(Path root, boolean computesPaths) throws IOException {
+        List<Path> files = new ArrayList<>();
+        List<Path> directories = new ArrayList<>(List.of(root));
+        Set<Path> realDirectories = new HashSet<>();
+        for (int index = 0; index < directories.size(); index++) {
+            Path directory = directories.get(index);
+            for (String name : FileDigests.listNames(directory)) {
+                String stem = FileDigests.getStem(name);
+                boolean isModule =
+                        (text.identifiers.contains(stem)
+                                        || text.words.contains(stem)
+                                        || (index > 0 && stem.matches("__init__|__main__|index")))
+                                && (ScriptText.SCRIPT_NAME.matcher(name).matches()
+                                        || NATIVE_MODULE_NAME.matcher(name).matches());
+                if (isModule || (computesPaths && text.pathWords.contains(stem))) {
+                    files.add(directory.resolve(name));
+                } else if (text.containsName(name) || text.identifiers.contains(name)) {
+                    Path path = directory.resolve(name);
+                    if (!Files.isDirectory(path)) {
+                        if (computesPaths || name.contains(".") || text.pathWords.contains(name)) {
+                            files.add(path);
+                        }
+                    } else if (!FileDigests.isVirtual(path)
+                            && realDirectories.add(path.toRealPath())) {
+                        directories.add(path);
+                    }
+                }
+            }
+        }
+        return files;
+    }
+}

@@ -1,0 +1,249 @@
+package io.spotline.execution.external;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.ProgramVersions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Checks each script as an argument, a side file and an installed file. ROOT is a directory. */
+class ScriptCorpusTest {
+    @TempDir Path directory;
+    private final Map<String, String> variables = new HashMap<>();
+
+    @BeforeEach
+    void createMachine() throws IOException {
+        writeFile("data/panel_1.txt", "1");
+        writeFile("data/unrelated.txt", "1");
+        writeFile("logs/progress.txt", "1");
+        writeFile("config/settings.env", "PANEL=ROOT/data/panel_1.txt");
+        writeFile("config/samples.tsv", "first\tROOT/data/panel_1.txt");
+        writeFile("python/lab/__init__.py", "from . import model");
+        writeFile("python/lab/model.py", "PANEL = open('ROOT/data/panel_1.txt')");
+        writeFile("perl/Lab/Panel.pm", "open F, '<ROOT/data/panel_1.txt';");
+        variables.putAll(
+                Map.of(
+                        "PATH", directory + "/bin:/usr/bin:/bin",
+                        "HOME", directory + "/data",
+                        "REFERENCES", directory + "/data",
+                        "LOG_DIRECTORY", directory + "/logs",
+                        "PYTHONPATH", directory + "/python",
+                        "PERL5LIB", directory + "/perl",
+                        "MIN_DEPTH", "1",
+                        "HOSTNAME", "first",
+                        "USER", "first"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "my %config = ('panel' => 'ROOT/data/panel_1.txt');",
+                "source ROOT/config/settings.env; cat \"$PANEL\"",
+                "cut -f2 ROOT/config/samples.tsv | xargs cat",
+                "cat ROOT/data/panel_`echo 1`.txt",
+                "PREFIX=ROOT/data/panel_; cat ${PREFIX}1.txt",
+                "open('ROOT/data/panel_%d.txt' % 1)",
+                "grep -c '>' ROOT/data/panel_1.txt",
+                "run(['grep', '>', 'ROOT/data/panel_1.txt'])",
+                "echo \" # \" ROOT/data/panel_1.txt",
+                "s/ # //; open F, 'ROOT/data/panel_1.txt'",
+                "curl file://ROOT/data/panel_1.txt",
+                "cat ROOT//config/../data/./panel_1.txt",
+                "<panel name=\"a\">ROOT/data/panel_1.txt</panel>",
+                "cat ~/panel_1.txt",
+                "cat \"$REFERENCES\"/panel_1.txt",
+                "cat ${UNSET_PREFIX}ROOT/data/panel_1.txt",
+                "open(Path.home() / 'panel_1.txt')",
+                "FILE=ROOT/data/panel_1.txt\necho >> $FILE; cat $FILE",
+                "open('ROOT/data/panel_1.txt', 'a+').read()",
+                "import lab",
+                "use Lab::Panel;",
+                "perl -MLab::Panel"
+            })
+    void noticesAnEditOfAFile(String script) throws IOException {
+        List<Map<String, Long>> records = recordProvenScript(script);
+
+        writeFile("data/panel_1.txt", "2");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cat \"ROOT/data/panel_\"*.txt",
+                "cat \"ROOT/data\"/panel_1.txt",
+                "open(f'ROOT/data/{name}')",
+                "os.path.join(os.environ['REFERENCES'], name)",
+                "cat $REFERENCES/$1"
+            })
+    void computedNameInADirectoryPreventsReuse(String script) throws IOException {
+        assertThat(recordScript(script))
+                .allMatch(digests -> digests.containsKey(ProgramVersions.UNPROVEN_NAME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "awk \"\\$5 > $MIN_DEPTH\"",
+                "(( depth > sum/MIN_DEPTH ))",
+                "print if $depth > $ENV{MIN_DEPTH}",
+                "const {MIN_DEPTH} = process.env",
+                "name=MIN_DEPTH; echo ${!name}",
+                "cat <<END\n##depth=$MIN_DEPTH\nEND"
+            })
+    void noticesAChangeOfAVariable(String script) throws IOException {
+        List<Map<String, Long>> records = recordProvenScript(script);
+
+        variables.put("MIN_DEPTH", "2");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# Reads ROOT/data/unrelated.txt\nsort # it's like ROOT/data",
+                "echo \"$USER on $HOSTNAME, HOME team\" >&2; sort",
+                "echo start >> ROOT/logs/progress.txt",
+                "mkdir -p ROOT/logs; sort 2>> \"ROOT/logs/$HOSTNAME.txt\"",
+                "LOG=ROOT/logs/progress.txt\necho start >>\"$LOG\"; sort | tee -a ${LOG}",
+                "echo start >> \"$LOG_DIRECTORY/progress.txt\"",
+                "LOG = 'ROOT/logs/progress.txt'\nwith open(LOG, 'a') as log: log.write(1 / 2)",
+                "logging.basicConfig(level=10, filename='ROOT/logs/progress.txt')",
+                "open(my $log, '>>', 'ROOT/logs/progress.txt'); s/a/b/; print if /^chr/",
+                "open LOG, \">>ROOT/logs/progress.txt\";",
+                "$5 ~ /x/ { print $1 / 2 >> \"ROOT/logs/progress.txt\" }",
+                "curl https://example.org/home/ $PREFIX/lib ./bin/"
+            })
+    void ignoresIrrelevantChanges(String script) throws IOException {
+        List<Map<String, Long>> records = recordProvenScript(script);
+
+        for (String name :
+                List.of("data/unrelated.txt", "logs/progress.txt", "bin/other", "tools/other.py")) {
+            writeFile(name, "12");
+        }
+        variables.putAll(Map.of("HOSTNAME", "second", "USER", "second", "OTHER", "1"));
+        assertThat(records).allMatch(this::isCurrent);
+    }
+
+    @Test
+    void noticesAnotherModuleDirectory() throws IOException {
+        List<Map<String, Long>> records = recordProvenScript("import lab");
+
+        writeFile("python2/lab/__init__.py", "PANEL = 2");
+        variables.put("PYTHONPATH", directory + "/python2");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    @Test
+    void noticesAProgramThatAppearsLater() throws IOException {
+        List<Map<String, Long>> records = recordProvenScript("command -v lab-tool || cat");
+
+        writeFile("bin/lab-tool", "1");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    @Test
+    void permitsReuseWithThousandsOfLocalVariables() throws IOException {
+        StringBuilder script = new StringBuilder();
+        for (int index = 0; index < 2000; index++) {
+            script.append("my $value%d = 1;\n".formatted(index));
+        }
+
+        assertThat(recordProvenScript(script.toString())).allMatch(digests -> digests.size() < 10);
+    }
+
+    @Test
+    void logFileCountsAsAnOutputOnlyIfItIsWritten() throws IOException {
+        Path log = writeFile("logs/tool.log", "1");
+        ProgramDigester digester = createDigester("none");
+        digester.digestPrograms(List.of("cat", "--log=" + log), List.of());
+        assertThat(digester.confirmDigests()).containsKey(ProgramVersions.UNPROVEN_NAME);
+
+        writeFile("logs/tool.log", "12");
+        assertThat(digester.confirmDigests()).containsKey("cat").doesNotContainKey(log.toString());
+    }
+
+    @Test
+    void argumentsOfEachKeyAddNoEntries() {
+        Map<String, Long> digests = new HashMap<>();
+        for (int index = 100; index < 400; index++) {
+            ProgramVersions.addDigests(
+                    digests,
+                    createDigester("none")
+                            .digestPrograms(
+                                    List.of("sh", "-c"),
+                                    List.of("cat NA%d.sam | sed s/a/b%<d/".formatted(index))));
+        }
+
+        assertThat(digests).containsKey("cat");
+    }
+
+    @Test
+    void scansAScriptThatTheFunctionWrites() throws IOException {
+        writeFile("work/generated.sh", "cat ROOT/data/panel_1.txt");
+
+        assertThat(createDigester("none").digestPrograms(List.of("sh"), List.of("generated.sh")))
+                .containsKey(directory + "/data/panel_1.txt");
+    }
+
+    @Test
+    @ExpectedToFail("The system calls of a command are not traced")
+    void noticesAPathThatNoTextContains() throws IOException {
+        String reversedPath =
+                new StringBuilder(directory + "/data/panel_1.txt").reverse().toString();
+        List<Map<String, Long>> records =
+                recordProvenScript("cat $(echo %s | rev)".formatted(reversedPath));
+
+        writeFile("data/panel_1.txt", "2");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    private List<Map<String, Long>> recordProvenScript(String script) throws IOException {
+        List<Map<String, Long>> records = recordScript(script);
+        assertThat(records)
+                .noneMatch(digests -> digests.containsKey(ProgramVersions.UNPROVEN_NAME))
+                .allMatch(this::isCurrent);
+        return records;
+    }
+
+    private List<Map<String, Long>> recordScript(String script) throws IOException {
+        writeFile("side/main.sh", "source ./steps");
+        writeFile("side/steps", script);
+        Path installedScript = writeFile("tools/steps", script);
+        return List.of(
+                createDigester("none")
+                        .digestPrograms(List.of(Files.readString(installedScript)), List.of()),
+                createDigester("side").digestPrograms(List.of("./main.sh"), List.of()),
+                createDigester("none")
+                        .digestPrograms(List.of(installedScript.toString()), List.of()));
+    }
+
+    private ProgramDigester createDigester(String sideFileDirectoryName) {
+        return new ProgramDigester(
+                directory.resolve("work"),
+                new SideFileIndex(),
+                directory.resolve(sideFileDirectoryName),
+                new CommandEnvironment(variables));
+    }
+
+    private boolean isCurrent(Map<String, Long> digests) {
+        return ExternalValues.digestValues(digests.keySet(), new CommandEnvironment(variables))
+                .equals(digests);
+    }
+
+    private Path writeFile(String name, String content) throws IOException {
+        Path file = directory.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, content.replace("ROOT", directory.toString()));
+    }
+}
