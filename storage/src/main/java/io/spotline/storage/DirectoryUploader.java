@@ -154,7 +154,7 @@ public final class DirectoryUploader {
         if (uri.equals(outputUri.get() + DestinationClaim.NAME)) {
             return;
         }
-        if (existingObject.isPresent() && hasEqualContent(existingObject.get(), file)) {
+        if (isUploaded(existingObject, file)) {
             return;
         }
         Path path = StorageUris.getPath(file.uri());
@@ -162,15 +162,16 @@ public final class DirectoryUploader {
                 existingObject.isPresent()
                         ? store.putFileIfMatch(existingObject.get(), path)
                         : store.putFileIfAbsent(uri, path);
-        if (isWritten) {
-            return;
-        }
-        Optional<ObjectInfo> currentObject = store.findObject(uri);
-        if (currentObject.isEmpty() || !hasEqualContent(currentObject.get(), file)) {
+        if (!isWritten && !isUploaded(store.findObject(uri), file)) {
             throw new OutputConflictException(
                     outputUri.get(),
                     "another process has written or deleted " + uri + " during the upload");
         }
+    }
+
+    private boolean isUploaded(Optional<ObjectInfo> object, ObjectInfo file) throws IOException {
+        return ContentCheck.checkLatestVersion(
+                store, object.orElse(null), version -> hasEqualContent(version, file));
     }
 
     private boolean hasEqualContent(ObjectInfo object, ObjectInfo file) throws IOException {

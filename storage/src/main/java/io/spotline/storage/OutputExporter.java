@@ -227,17 +227,8 @@ public final class OutputExporter {
 
     private boolean isIntactCopy(@Nullable ObjectInfo copy, OutputManifest.Entry file)
             throws IOException {
-        if (copy == null) {
-            return false;
-        }
-        try {
-            return new OutputReader(store).hasContent(copy, file);
-        } catch (ObjectChangedException _) {
-            // Another process runs the same export.
-            return isIntactCopy(
-                    store.findObject(copy.uri()).filter(next -> !next.equals(copy)).orElse(null),
-                    file);
-        }
+        return ContentCheck.checkLatestVersion(
+                store, copy, version -> new OutputReader(store).hasContent(version, file));
     }
 
     private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {

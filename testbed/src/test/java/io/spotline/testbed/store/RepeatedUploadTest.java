@@ -84,6 +84,22 @@ class RepeatedUploadTest extends StoreServerFixture {
         assertThat(store.readBytes(checksumUri)).isEqualTo(expected);
     }
 
+    @Test
+    void succeedsIfAnEqualUploadReplacesTheVersionThatItCompares() throws Exception {
+        byte[] expected = {2};
+        faults.addRule(createRule("GET", "md5", Action.HOLD_BEFORE));
+        var upload = new FutureTask<>(() -> uploadOutput(store, expected));
+        Thread.startVirtualThread(upload);
+        faults.awaitHeldRequest(TIMEOUT);
+
+        DirectoryUploader.uploadDirectory(
+                store, directory.resolve("local"), "s3://data/copy", _ -> {});
+        faults.releaseAllRequests();
+
+        assertThat(upload.get()).isNotEmpty();
+        assertThat(store.readBytes(checksumUri)).isEqualTo(expected);
+    }
+
     private List<ObjectInfo> uploadOutput(ObjectStore client, byte[] checksumContent)
             throws IOException {
         Files.write(directory.resolve("local").resolve(checksumPath), checksumContent);
