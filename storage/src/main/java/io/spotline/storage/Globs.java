@@ -33,6 +33,7 @@ public final class Globs {
             SortedMap<String, ObjectInfo> objects, SortedSet<String> directoryUris) {}
 
     private final ObjectStore store;
+    private final DeniedManifests deniedManifests;
     private final SortedMap<String, ObjectInfo> matches = new TreeMap<>(StorageUris.NAME_ORDER);
     // Files that may be data, and that the glob does not select unless they are in matches too.
     private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
@@ -50,6 +51,7 @@ public final class Globs {
 
     private Globs(ObjectStore store) {
         this.store = store;
+        deniedManifests = new DeniedManifests(store);
     }
 
     /**
@@ -376,19 +378,13 @@ public final class Globs {
             try {
                 findManifest(outputUri);
             } catch (StoreAccessDeniedException e) {
-                String manifestUri = OutputLayout.getManifestUri(outputUri);
-                if (listing.objects().containsKey(manifestUri)
-                        || (isListed(manifestUri)
-                                && hasOutputLayout(
-                                        outputUri, targetUri.substring(index + 1), listing))) {
-                    throw e;
-                }
-                if (isListed(outputUri + DestinationClaim.NAME)) {
+                if (!deniedManifests.recordDenial(outputUri, e)
+                        && deniedManifests.isListed(outputUri + DestinationClaim.NAME)) {
                     throw createUnfinishedExportException(outputUri);
                 }
-                // Credentials can be limited to a prefix below this directory.
                 manifestsByOutputUri.put(outputUri, Optional.empty());
             }
+            deniedManifests.checkDirectory(outputUri, targetUri.substring(index + 1), recursive);
             addOutput(
                     outputUri,
                     targetUri.substring(index + 1),
@@ -396,33 +392,6 @@ public final class Globs {
                     prefix,
                     recursive,
                     listing);
-        }
-    }
-
-    /**
-     * A file with the manifest's name can be unrelated. It counts if {@code outputUri} has the
-     * marker of an export, or its child {@code basePath} has files whose records depend on a
-     * manifest.
-     */
-    private boolean hasOutputLayout(String outputUri, String basePath, Listing listing)
-            throws IOException {
-        return (basePath.matches("[^/]+/")
-                        && listing.objects().keySet().stream()
-                                .map(StorageUris::getFileName)
-                                .anyMatch(
-                                        name -> name.matches("part-\\d.*|.*\\.tsv(\\.gz|\\.zst)?")))
-                || isListed(outputUri + OutputExporter.SUCCESS_MARKER_NAME);
-    }
-
-    /**
-     * Tests for an object that the credentials cannot read; false if they cannot list it either.
-     */
-    private boolean isListed(String uri) throws IOException {
-        try {
-            return store.listPage(uri, false, null).objects().stream()
-                    .anyMatch(object -> object.uri().equals(uri));
-        } catch (StoreAccessDeniedException _) {
-            return false;
         }
     }
 

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Globs with credentials that can read only the directory {@code rows}. */
 class DeniedManifestTest {
@@ -31,21 +31,9 @@ class DeniedManifestTest {
         assertThatThrownBy(() -> expandParts(true)).hasMessageContaining("unfinished export");
     }
 
-    @Test
-    void refusesAnExportWhoseManifestIsUnreadable() throws IOException {
-        Files.move(directory.resolve("rows/part-0"), directory.resolve("rows/a.bam"));
-        Files.createFile(directory.resolve(OutputLayout.MANIFEST_NAME));
-        assertThat(expandParts(true)).hasSize(1);
-
-        Files.createFile(directory.resolve(OutputExporter.SUCCESS_MARKER_NAME));
-        assertThatThrownBy(() -> expandParts(true))
-                .isInstanceOf(StoreAccessDeniedException.class)
-                .hasMessageContaining(OutputLayout.MANIFEST_NAME);
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"part-00000.txt", "a.tsv", "a.tsv.gz"})
-    void refusesAnUploadWhoseManifestIsUnreadable(String fileName) throws IOException {
+    @ValueSource(strings = {"part-00000.txt", "a.tsv", "a.tsv.gz", "a.bed", "a.bam"})
+    void refusesFilesWhoseManifestIsUnreadable(String fileName) throws IOException {
         Files.move(directory.resolve("rows/part-0"), directory.resolve("rows/" + fileName));
         Files.createFile(directory.resolve(OutputLayout.MANIFEST_NAME));
 
@@ -54,10 +42,30 @@ class DeniedManifestTest {
                 .hasMessageContaining(OutputLayout.MANIFEST_NAME);
     }
 
-    @Test
-    @ExpectedToFail("Only file names distinguish an upload from files below an unrelated manifest.")
-    void refusesAnUploadOfTsvFilesWithAnotherExtension() throws IOException {
-        refusesAnUploadWhoseManifestIsUnreadable("a.bed");
+    @ParameterizedTest
+    @CsvSource({
+        "rows/key/a.tsv, rows/key/*",
+        "rows/a.tsv, ro*/a.tsv",
+        "rows/a.tsv, ro**",
+        "_parts/1/rows/2/a.tsv, _parts/1/rows/2/a.tsv",
+        "_parts/1/counts/2/a.tsv, co*/a.tsv",
+        "_parts/1/counts/2/a.tsv, counts/*",
+        "rows/b/c/a.tsv, 'rows/{b/c/*,part-*}'"
+    })
+    void refusesEveryGlobThatTheManifestCanAffect(String path, String glob) throws IOException {
+        createFileBelowManifest(path);
+
+        assertThatThrownBy(() -> expandGlob(glob, true))
+                .isInstanceOf(StoreAccessDeniedException.class)
+                .hasMessageContaining(OutputLayout.MANIFEST_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.tsv, a*", "rows/b/c/a.tsv, rows/b/c/*"})
+    void readsAFileThatNoManifestCanList(String path, String glob) throws IOException {
+        createFileBelowManifest(path);
+
+        assertThat(expandGlob(glob, true)).hasSize(1);
     }
 
     @Test
@@ -65,7 +73,17 @@ class DeniedManifestTest {
         assertThat(expandParts(false)).hasSize(1);
     }
 
+    private void createFileBelowManifest(String path) throws IOException {
+        Files.createFile(directory.resolve(OutputLayout.MANIFEST_NAME));
+        Files.createDirectories(LocalFiles.getParent(directory.resolve(path)));
+        Files.writeString(directory.resolve(path), "a");
+    }
+
     private List<ObjectInfo> expandParts(boolean allowsListing) throws IOException {
+        return expandGlob("rows/*", allowsListing);
+    }
+
+    private List<ObjectInfo> expandGlob(String glob, boolean allowsListing) throws IOException {
         ObjectStore store = new DirectoryObjectStore();
         ObjectStore limitedStore =
                 (ObjectStore)
@@ -81,6 +99,6 @@ class DeniedManifestTest {
                                     }
                                     return method.invoke(store, arguments);
                                 });
-        return Globs.expandGlob(limitedStore, directory.toUri() + "rows/*");
+        return Globs.expandGlob(limitedStore, directory.toUri() + glob);
     }
 }
