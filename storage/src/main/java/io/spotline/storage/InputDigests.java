@@ -2,12 +2,12 @@ package io.spotline.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -15,7 +15,6 @@ import java.util.function.BooleanSupplier;
  * The leader stores them under {@code checkpointUri} while the job runs.
  */
 public record InputDigests(ObjectStore store, String checkpointUri) {
-    private static final int BUFFER_BYTES = 1 << 20;
 
     public static boolean lacksDigest(ObjectInfo input) {
         return !StorageUris.isS3Uri(input.uri()) && LocalInputs.lacksDigest(input);
@@ -29,18 +28,20 @@ public record InputDigests(ObjectStore store, String checkpointUri) {
         if (store.findObject(getDigestUri(input)).isPresent()) {
             return;
         }
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        byte[] buffer = new byte[BUFFER_BYTES];
+        String digest;
         try (InputStream content = store.openObject(input, 0)) {
-            for (int byteCount; (byteCount = content.read(buffer)) >= 0; ) {
-                if (!isNeeded.getAsBoolean()) {
-                    return;
-                }
-                hash.putBytes(buffer, 0, byteCount);
-            }
+            digest =
+                    ContentDigests.computeXxh3(
+                            content,
+                            (_, _) -> {
+                                if (!isNeeded.getAsBoolean()) {
+                                    throw new CancellationException();
+                                }
+                            });
+        } catch (CancellationException _) {
+            return;
         }
-        store.putBytes(
-                getDigestUri(input), HexFormat.of().toHexDigits(hash.getAsLong()).getBytes(UTF_8));
+        store.putBytes(getDigestUri(input), digest.getBytes(UTF_8));
     }
 
     /** Returns {@code input} with its stored digest, by which it survives a new change time. */

@@ -1,24 +1,17 @@
 package io.spotline.storage;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +29,7 @@ final class LocalInputs {
     private static final String SEPARATOR = "/";
     private static final int MAX_VERIFIED_VERSION_COUNT = 100_000;
     private static final int PART_COUNT_WITHOUT_DIGEST = 3;
-    private static final int CRC_DIGIT_COUNT = 8;
-    private static final int BUFFER_BYTES = 1 << 16;
+
     // Pairs of a pinned and a later ETag with equal content, so that a process hashes a file once.
     private static final Set<List<String>> verifiedVersions = ConcurrentHashMap.newKeySet();
 
@@ -142,11 +134,7 @@ final class LocalInputs {
                     OutputManifest.findManifest(store, StorageUris.formatFileUri(directory))
                             .map(OutputManifest::files)
                             .orElse(List.of())) {
-                digestsByFile.put(
-                        directory.resolve(entry.path()),
-                        entry.xxh3() != null
-                                ? entry.xxh3()
-                                : Objects.requireNonNull(entry.crc32c()));
+                digestsByFile.put(directory.resolve(entry.path()), entry.getDigest());
             }
         } catch (IOException _) {
             // Without a digest, every change of the change time counts as a modification.
@@ -156,29 +144,19 @@ final class LocalInputs {
 
     /** {@code digest} is an XXH3, or the CRC-32C of a named file. */
     private static boolean hasDigest(Path file, String digest) throws IOException {
-        if (digest.length() != CRC_DIGIT_COUNT) {
-            return digest.equals(computeDigest(file));
-        }
-        CRC32C crc = new CRC32C();
-        try (InputStream input = new CheckedInputStream(Files.newInputStream(file), crc)) {
-            input.transferTo(OutputStream.nullOutputStream());
-        } catch (NoSuchFileException _) {
+        try (InputStream input = Files.newInputStream(file)) {
+            return digest.equals(ContentDigests.computeDigest(input, digest, (_, _) -> {}));
+        } catch (NoSuchFileException | AccessDeniedException _) {
             return false;
         }
-        return digest.equals(HexFormat.of().toHexDigits((int) crc.getValue()));
     }
 
     /** Returns null for a deleted or unreadable file, which the task that opens it reports. */
     static @Nullable String computeDigest(Path file) throws IOException {
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        byte[] buffer = new byte[BUFFER_BYTES];
         try (InputStream input = Files.newInputStream(file)) {
-            for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
-                hash.putBytes(buffer, 0, byteCount);
-            }
+            return ContentDigests.computeXxh3(input, (_, _) -> {});
         } catch (NoSuchFileException | AccessDeniedException _) {
             return null;
         }
-        return HexFormat.of().toHexDigits(hash.getAsLong());
     }
 }

@@ -66,6 +66,11 @@ public record OutputManifest(
             Objects.requireNonNull(crc32c == null ? xxh3 : crc32c, "xxh3");
         }
 
+        /** Returns {@code xxh3} or {@code crc32c}; see {@link ContentDigests}. */
+        public String getDigest() {
+            return Objects.requireNonNull(xxh3 != null ? xxh3 : crc32c);
+        }
+
         /** Returns the same file at another {@code object}. */
         Entry withObject(String object) {
             return new Entry(path, object, length, xxh3, crc32c);

@@ -1,22 +1,17 @@
 package io.spotline.storage;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /** Reads a committed output through its manifest. */
 public final class OutputReader {
-    private static final int BUFFER_BYTES = 256 << 10;
 
     private final ObjectStore store;
 
@@ -104,31 +99,17 @@ public final class OutputReader {
     boolean hasContent(ObjectInfo object, OutputManifest.Entry entry) throws IOException {
         return object.length() == entry.length()
                 && copyAndDigest(object, entry, OutputStream.nullOutputStream())
-                        .equals(formatDigest(entry));
-    }
-
-    private static String formatDigest(OutputManifest.Entry entry) {
-        return entry.xxh3() == null ? "crc32c=" + entry.crc32c() : "xxh3=" + entry.xxh3();
+                        .equals(entry.getDigest());
     }
 
     private String copyAndDigest(ObjectInfo object, OutputManifest.Entry entry, OutputStream output)
             throws IOException {
-        CRC32C crc = new CRC32C();
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        byte[] buffer = new byte[BUFFER_BYTES];
         try (InputStream input = store.openObject(object, 0)) {
-            for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
-                if (entry.xxh3() == null) {
-                    crc.update(buffer, 0, byteCount);
-                } else {
-                    hash.putBytes(buffer, 0, byteCount);
-                }
-                output.write(buffer, 0, byteCount);
-            }
+            return ContentDigests.computeDigest(
+                    input,
+                    entry.getDigest(),
+                    (buffer, byteCount) -> output.write(buffer, 0, byteCount));
         }
-        return entry.xxh3() == null
-                ? "crc32c=" + HexFormat.of().toHexDigits((int) crc.getValue())
-                : "xxh3=" + HexFormat.of().toHexDigits(hash.getAsLong());
     }
 
     private void downloadPart(ObjectInfo object, OutputManifest.Entry entry, Path file)
@@ -137,11 +118,15 @@ public final class OutputReader {
         try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
             digest = copyAndDigest(object, entry, output);
         }
-        String expectedDigest = formatDigest(entry);
-        if (!digest.equals(expectedDigest)) {
+        if (!digest.equals(entry.getDigest())) {
             throw new StorageException(
                     object.uri(),
-                    object.uri() + " is corrupt: " + digest + ", expected " + expectedDigest,
+                    "%s is corrupt: %s=%s, expected %s"
+                            .formatted(
+                                    object.uri(),
+                                    entry.xxh3() == null ? "crc32c" : "xxh3",
+                                    digest,
+                                    entry.getDigest()),
                     null);
         }
         LocalFiles.syncPath(file);

@@ -9,6 +9,7 @@ import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.source.CsvFormat;
 import io.spotline.execution.source.InputSplits;
+import io.spotline.execution.source.InputVerifier;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.source.TextFormat;
 import io.spotline.execution.source.TsvFormat;
@@ -194,6 +195,8 @@ public final class StageReaders {
             SerialEmitter<T> serialOutput = new SerialEmitter<>(context, output);
             serialOutput.beginCall();
             try {
+                InputVerifier.verifySplit(
+                        split, task.getTask(), task.getEnvironment(), task::checkCancellation);
                 SourceReader.readSplit(
                         split,
                         firstObject,

@@ -7,6 +7,7 @@ import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.source.InputSplits;
+import io.spotline.execution.source.InputVerifier;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.ChecksummedFile;
@@ -75,6 +76,8 @@ public final class SideFiles implements BroadcastCache.Releasable, BroadcastCach
         for (InputSplit split : task.getTask().getSplitsList()) {
             task.setSourceUri(InputSplits.getLogicalUri(split));
             try (InputStream input = SourceReader.openStoredBytes(split, task.getEnvironment())) {
+                InputVerifier.verifySplit(
+                        split, task.getTask(), task.getEnvironment(), task::checkCancellation);
                 long offset = 0;
                 do {
                     task.checkCancellation();

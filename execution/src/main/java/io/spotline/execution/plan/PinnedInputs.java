@@ -5,6 +5,7 @@ import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.source.CommittedInputs;
+import io.spotline.execution.source.InputVerifier;
 import io.spotline.execution.source.PinnedHeaders;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.protocol.message.InputSplit;
@@ -175,8 +176,11 @@ public final class PinnedInputs {
                             file.setTsvColumns(splits.get(index).getTsvColumns());
                         }
                         try (InputStream content = source.openObject(object, 0)) {
-                            files.add(file.setContent(ByteString.readFrom(content)).build());
+                            file.setContent(ByteString.readFrom(content));
                         }
+                        InputVerifier.verifyContent(
+                                splits.get(index), file.getContent().newInput(), () -> {});
+                        files.add(file.build());
                     }
                     return files;
                 });
@@ -217,7 +221,7 @@ public final class PinnedInputs {
                     .setHeaderFormat(key.headerFormat())
                     .addAllFiles(loader.loadFiles(store, objects))
                     .build();
-        } catch (IOException exception) {
+        } catch (MalformedRecordException | IOException exception) {
             throw new IllegalArgumentException(
                     "Cannot load glob=" + glob + ": " + exception.getMessage(), exception);
         }

@@ -14,6 +14,7 @@ import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.ConditionalStages;
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
@@ -207,9 +208,15 @@ public final class PlannedJob implements LoadedJob {
             throws TaskFailedException {
         PlannedStage stage = stages.get(task.getKey().getStageIndex());
         DivisionPlan division = Objects.requireNonNull(stage.division());
+        TaskSpec emptyTask =
+                task.toBuilder()
+                        .setRange(Positions.createRange(Positions.END, Positions.END))
+                        .build();
         TaskContext context =
                 runInContext(
-                        task, environment, counting -> stage.countPositions(counting, division));
+                        emptyTask,
+                        environment,
+                        counting -> stage.countPositions(counting, division));
         context.endTask();
         return context.getPositionCount();
     }

@@ -2,6 +2,7 @@ package io.spotline.execution.source;
 
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
+import io.spotline.storage.DeniedManifests;
 import io.spotline.storage.Globs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
@@ -21,15 +22,17 @@ import java.util.function.Predicate;
 
 /** Pins, with each input file, what the manifest of a committed output records about it. */
 public final class CommittedInputs {
-    private record ListedFile(long length, Optional<TsvValues> tsvValues) {}
+    private record ListedFile(long length, String digest, Optional<TsvValues> tsvValues) {}
 
     private final ObjectStore store;
+    private final DeniedManifests deniedManifests;
     private final Predicate<String> canBeOutput;
     private final Map<String, Map<String, ListedFile>> filesByOutputUri = new HashMap<>();
 
     private CommittedInputs(ObjectStore store, Predicate<String> canBeOutput) {
         this.canBeOutput = canBeOutput;
         this.store = store;
+        deniedManifests = new DeniedManifests(store);
     }
 
     /** Returns a split without a byte range for each of {@code objects}. */
@@ -56,7 +59,7 @@ public final class CommittedInputs {
             findFile(object)
                     .ifPresent(
                             file -> {
-                                split.setIsCommitted(true);
+                                split.setIsCommitted(true).setDigest(file.digest());
                                 file.tsvValues()
                                         .map(CommittedInputs::convertToColumns)
                                         .ifPresent(split::setTsvColumns);
@@ -89,7 +92,12 @@ public final class CommittedInputs {
         for (int index = uri.indexOf('/', uri.indexOf("//") + 2);
                 index >= 0 && index < uri.lastIndexOf('/');
                 index = uri.indexOf('/', index + 1)) {
-            ListedFile file = listFiles(uri.substring(0, index + 1)).get(uri.substring(index + 1));
+            String outputUri = uri.substring(0, index + 1);
+            ListedFile file = listFiles(outputUri).get(uri.substring(index + 1));
+            deniedManifests.checkDirectory(
+                    outputUri,
+                    uri.substring(index + 1, uri.lastIndexOf('/') + 1),
+                    /* recursive= */ false);
             if (file != null && file.length() == length) {
                 return Optional.of(file);
             }
@@ -114,13 +122,15 @@ public final class CommittedInputs {
                             : null;
             if (manifest != null) {
                 for (OutputManifest.Entry file : manifest.files()) {
-                    ListedFile listed = new ListedFile(file.length(), manifest.findTsvValues(file));
+                    ListedFile listed =
+                            new ListedFile(
+                                    file.length(), file.getDigest(), manifest.findTsvValues(file));
                     filesByPath.put(file.path(), listed);
                     filesByPath.put(file.object(), listed);
                 }
             }
-        } catch (StoreAccessDeniedException _) {
-            // Credentials can be limited to a prefix below this directory.
+        } catch (StoreAccessDeniedException denial) {
+            deniedManifests.recordDenial(outputUri, denial);
         }
         filesByOutputUri.put(outputUri, filesByPath);
         return filesByPath;
