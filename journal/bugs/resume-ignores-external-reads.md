@@ -22,7 +22,7 @@ function read, or of a module, tool or shared library behind a command, unless a
 ## Open
 
 A program can read a file or a variable that neither the command nor its scripts name, such as an installed Python package.
-`ProgramDigesterTest.coversAPathThatAProgramComputes` is expected to fail.
+`ScriptCorpusTest.noticesAPathThatNoTextContains` is expected to fail. [The scan has since been replaced](script-words-are-misread.md).
 
 | Rule | Result |
 | --- | --- |
@@ -31,4 +31,4 @@ A program can read a file or a variable that neither the command nor its scripts
 | Compare the whole environment | Variables such as `HOSTNAME` and `INVOCATION_ID` differ between workers, so nothing would be reused. |
 | Give commands a fixed environment | Commands that follow the documentation of 0.3.0 rely on inheriting it. |
 
-The probes also miss what the JDK opens by a name inside the data, such as an external XML entity, and the failure of a write.
+The probes also miss the failure of a write. [External XML entities](resume-ignores-xml-entities.md) are covered now.

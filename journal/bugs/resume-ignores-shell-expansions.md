@@ -13,4 +13,4 @@ Found by an independent tester (a model) of resume. A resumed job published stal
 - **Open, costs time only:** A directory in a trailing comment, over 256 Perl variables, and a command's own output beside a named prefix
   rerun the stage. Removing text after `#` would also remove code after `echo " #"`, and a Perl name can also occur in a shell command,
   so neither is safe without a parser. A side script's words are digested again for each process.
-- **Tests:** `ProgramDigesterTest`.
+- **Tests:** `ProgramDigesterTest`. [Another scan](script-words-are-misread.md) has since replaced these patterns.

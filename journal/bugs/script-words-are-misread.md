@@ -1,11 +1,27 @@
-# The scan of a script's words misses files, and records secrets (open)
+# The scan of a script's words missed files
 
-Found by an independent tester (a model) of bbc4e9d1. No fix was tried.
+Found by four independent testers (models) of resume in a row. `--resume` published stale rows after an edit of a file that a script named after
+Perl's `=>`, in a sourced file, with a quoted glob or backticks, or after an interpreter's option.
 
-| Symptom | Cause | Test in `ProgramDigesterTest` |
-| --- | --- | --- |
-| `--resume` published stale rows after an edit of a file that a script names. | `OUTPUT_REDIRECTION` matches Perl's `=>`. `INTERPRETED_FILE` takes an option's value for the script, and is not applied to `source` in scripts. Words are split at quotes and backticks before expansions are detected. | `coversAPathInAPerlHash`, for the first cause |
-| A key in inline JavaScript or in a Python tuple reached the decision log. | `ARITHMETIC` makes each word after `let` or inside `((...))` a variable, whose name is stored. This is a regression of bbc4e9d1. | `omitsAQuotedSecretAfterLet` |
-| A job with 1,500 ELF side files took 63 s instead of 6 s. | Each gets its own `ldd`. This is a regression too. | None |
+- **Cause:** Patterns of shell syntax decided where a word ends, what a variable is, and which file is a script. Unknown syntax lost a dependency.
+- **Fix:** What exists decides. `PathScanner` follows the text through the file system from each slash, and `NameScanner` looks up every word in the
+  environment, on the search paths and beside the script. Any text file that is reached is scanned in turn. A partial name covers the entries that start
+  with it, and `DerivedNames` covers `${FASTA%.fa}.gtf`. A directory reruns the stage: a digest of its entries would fail the job after an unrelated change.
+- **Remaining patterns:** `IgnoredText` removes comments and written paths. Syntax that it does not know counts as a read, but code that it takes
+  for a comment is lost. Others add the home directory or a script's own directory.
+- **Oracle:** 27 Bash, Python, Perl, awk and Node scripts ran under `strace -f`. The first version missed a read in nine, and six of those are fixed.
+  The other three build a name from parts: `${NAME}tool`, `cd /; cat data/x` and `os.path.join("/", "data")`. Six run again although unchanged.
+- **Cost:** A word that happens to name a program, a variable or an adjacent file counts, so a change of that fails the resumed job, with the `--rerun` to add.
+- **The promise checker** took its hang trigger by reading a directory, so its pipe stages were never reused. It now takes it with `mkdir`.
+- **Tests:** `ScriptCorpusTest` and `ProgramDigesterTest`.
 
-Four testers in a row have found new cases in this scan, so further patterns are unlikely to complete it.
+## What no scan can cover
+
+| Case | Reason |
+| --- | --- |
+| A name that is computed, comes from the input, or is compiled into a program, such as Python's `site-packages` | No text has it. [Tracing](resume-ignores-external-reads.md) needs `ptrace`, and shows no variables. `noticesAPathThatNoTextContains` is expected to fail. |
+| Whether a path is read or written | That is the program's decision. An output beside a named prefix counts as an input (`ignoresItsOwnOutputBesideAPrefix`), and a `*.log` input that grows during every process as an output. |
+| A wildcard directly in a temporary directory | Its entries differ on every worker. |
+
+Two limits bound what each task reports. Of the names that do not exist yet, 1,024 count, the likely variables first. In the arguments of `runCommand`,
+which differ for each key, only `$NAME` and upper-case names in code do.

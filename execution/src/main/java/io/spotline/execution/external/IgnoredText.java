@@ -30,20 +30,25 @@ final class IgnoredText {
         // A redirection of a shell or awk, a command that only creates its operand, and Perl's
         // open.
         Pattern.compile(
-                "(?:(?<!\\S)[\\d&]?>>?|\\b(?:tee(?: -a)?|mkdir(?: -p)?) "
+                "(?:>>|(?<!\\S)[\\d&]?>|\\b(?:tee(?: -a)?|mkdir(?: -p)?) "
                         + "|\\bopen\\b[^,\\n]{1,40}, *['\"]>>?(?:['\"] *,)?) *"
                         + TARGET),
         Pattern.compile("\\bopen\\(" + TARGET + "(?=, *(?:mode=)?['\"][aw][bt]?['\"])"),
+        Pattern.compile("\\b(?<target>(?<variable>\\w++))(?=\\.open\\(['\"][aw][bt]?['\"])"),
         Pattern.compile(
                 "(?:FileHandler\\(|\\bbasicConfig\\([^()]{0,200}?filename=|\\bappendFile(?:Sync)?\\()"
                         + TARGET)
     };
 
+    /** The value can be a default, an argument of Path, or start with another variable. */
     private static final Pattern PATH_ASSIGNMENT =
             Pattern.compile(
-                    "(?m)(?:^|(?<=[;{]))[ \\t]*+(?:(?:my|our|local|readonly|const) )?\\$?(\\w++) *= *(?:"
+                    "(?m)(?:^|(?<=[;{]))[ \\t]*+(?:(?:my|our|local|readonly|const) )?\\$?(?<name>\\w++) *= *"
+                            + "(?:Path\\(|\"?\\$\\{\\k<name>:-)?(?:\"?\\$\\{?(?<parent>\\w++)}?/[\\w./-]++|"
                             + LITERAL_PATH
-                            + ")(?= *(?:[;}]|$))");
+                            + ")[)\"]?(?= *(?:[;}]|$))");
+
+    private static final Pattern PERL_ERROR_MESSAGE = Pattern.compile("\\bdie[ (]\"[^\"\\n]*+\"");
 
     private IgnoredText() {}
 
@@ -80,15 +85,29 @@ final class IgnoredText {
                             .replaceAll(
                                     match -> removeTarget(match, environment, writtenVariables));
         }
-        String code = remainder;
-        return PATH_ASSIGNMENT
-                .matcher(code)
-                .replaceAll(
-                        match ->
-                                writtenVariables.contains(match.group(1))
-                                                && countUses(match.group(1), code) == 1
-                                        ? ""
-                                        : "$0");
+        String previous;
+        do {
+            previous = remainder;
+            String code = PERL_ERROR_MESSAGE.matcher(remainder).replaceAll("");
+            remainder =
+                    PATH_ASSIGNMENT
+                            .matcher(remainder)
+                            .replaceAll(match -> removeAssignment(match, code, writtenVariables));
+        } while (!remainder.equals(previous));
+        return remainder;
+    }
+
+    private static String removeAssignment(
+            MatchResult match, String code, Set<String> writtenVariables) {
+        String name = match.group("name");
+        if (!writtenVariables.contains(name)
+                || countUses(name, code) > countUses(name, match.group())) {
+            return "$0";
+        }
+        if (match.group("parent") != null) {
+            writtenVariables.add(match.group("parent"));
+        }
+        return "";
     }
 
     private static String removeTarget(
@@ -115,6 +134,6 @@ final class IgnoredText {
     }
 
     private static long countUses(String variable, String code) {
-        return Pattern.compile("(?<![\\w/.])" + variable + "\\b").matcher(code).results().count();
+        return Pattern.compile("\\b" + variable + "\\b").matcher(code).results().count();
     }
 }

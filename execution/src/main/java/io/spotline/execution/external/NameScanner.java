@@ -16,14 +16,14 @@ import java.util.regex.Pattern;
 final class NameScanner {
     private static final Pattern NATIVE_MODULE_NAME = Pattern.compile(".*\\.(so|node)");
     private static final Pattern HOME_LOOKUP =
-            Pattern.compile("\\bHOME\\b|\\bhome(dir)?\\(|['\"]~/?['\"]");
+            Pattern.compile("(?m)(^|[;&]) *cd *($|[;&])|\\bHOME\\b|\\bhome(dir)?\\(|['\"]~/?['\"]");
     private static final Pattern OWN_LOCATION =
             Pattern.compile(
                     "dirname|BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta");
     private static final Pattern PARENT_OR_WILDCARD =
             Pattern.compile(
                     "\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname"
-                            + "|[\\w})\"]/[\\w.-]*+\"?[*?${]|\\*\\.[a-z]|glob\\b|(list|scan|iter|open|read)dir");
+                            + "|(\\$\\w++|[})])\"?/[\\w./-]*+\"?[*?${]|\\*\\.[a-z]|glob\\b|(list|scan|iter|open|read)dir");
 
     /** The keys of {@link ProgramDependencies}. */
     final Set<String> keys = new LinkedHashSet<>();
@@ -86,9 +86,15 @@ final class NameScanner {
                                         || (index > 0 && stem.matches("__init__|__main__|index")))
                                 && (ScriptText.SCRIPT_NAME.matcher(name).matches()
                                         || NATIVE_MODULE_NAME.matcher(name).matches());
-                if (isModule || (computesPaths && text.pathWords.contains(stem))) {
+                if (isModule
+                        || (computesPaths && text.pathWords.contains(stem))
+                        || (name.endsWith(".json")
+                                && text.pathWords.contains(stem)
+                                && text.code.contains("./" + stem))) {
                     files.add(directory.resolve(name));
-                } else if (text.containsName(name) || text.identifiers.contains(name)) {
+                } else if (text.containsName(name)
+                        || text.identifiers.contains(name)
+                        || name.equals("node_modules")) {
                     Path path = directory.resolve(name);
                     if (!Files.isDirectory(path)) {
                         if (computesPaths || name.contains(".") || text.pathWords.contains(name)) {

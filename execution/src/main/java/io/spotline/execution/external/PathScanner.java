@@ -105,14 +105,17 @@ final class PathScanner {
             addDirectory(directory);
             return;
         }
-        Path path = directory.resolve(remainder.group());
+
         int slashIndex = remainder.group().indexOf('/');
         if (isRoot) {
             // With one name, the text is usually a regular expression.
-            if (path.getNameCount() > 1 && slashIndex > 0) {
+            if (slashIndex > 0 && slashIndex < remainder.group().length() - 1) {
                 absentNames.add("/" + remainder.group().substring(0, slashIndex));
             }
-        } else if (slashIndex < 0 && createMatcher(EXPANSION, remainder.end()).lookingAt()) {
+            return;
+        }
+        Path path = directory.resolve(remainder.group());
+        if (slashIndex < 0 && createMatcher(EXPANSION, remainder.end()).lookingAt()) {
             addDirectory(directory);
         } else if (ProgramDependencies.isLog(path)) {
             keys.add(path.toString());

@@ -55,6 +55,12 @@ final class ProgramDependencies {
     /** The files that have the name of a log. They are no part of the digest. */
     final Set<Path> logs = new HashSet<>();
 
+    /** Those of {@link #files} that are neither programs nor scripts. */
+    final Set<Path> dataFiles = new HashSet<>();
+
+    /** The {@link ScriptText#pathWords} of the scripts. */
+    final Set<String> pathWords = new HashSet<>();
+
     private final CommandEnvironment environment;
     private final List<String> keys = new ArrayList<>();
     private final Set<String> visitedKeys = new HashSet<>();
@@ -187,7 +193,9 @@ final class ProgramDependencies {
             }
         }
         scanner.keys.forEach(this::addKey);
+        pathWords.addAll(text.pathWords);
         if (text.kind != ScriptText.Kind.SCRIPT) {
+            dataFiles.add(file);
             addIndexes(file);
         }
     }

@@ -94,9 +94,11 @@ public final class ProgramDigester {
                                 environment));
         Set<String> keys = new HashSet<>(sideFiles.listLibraries(sideFileDirectory));
         Set<String> argumentKeys = new HashSet<>();
+        Set<String> pathWords = new HashSet<>();
         for (ScriptText text : concatenateLists(fixedTexts, varyingTexts)) {
             NameScanner scanner = new NameScanner(text, environment);
             keys.addAll(scanner.keys);
+            pathWords.addAll(text.pathWords);
             if (arguments.contains(text)) {
                 argumentKeys.addAll(scanner.keys);
             }
@@ -105,7 +107,31 @@ public final class ProgramDigester {
         addHashedNames(keys, listFixedNames(fixedTexts));
         addHashedNames(
                 keys, varyingTexts.stream().flatMap(ProgramDigester::listVariables).toList());
-        return digestKeys(keys, argumentKeys);
+        return keys.size() > ProgramVersions.MAX_FILE_COUNT || keys.contains(UNPROVEN_NAME)
+                ? UNPROVEN_DIGESTS
+                : digestKeys(resolveKeys(keys, pathWords), argumentKeys);
+    }
+
+    /** Adds a key for each file whose name any of the scripts can derive from a data file. */
+    private Map<String, ProgramDependencies> resolveKeys(Set<String> keys, Set<String> pathWords)
+            throws IOException {
+        Map<String, ProgramDependencies> dependenciesByKey = new HashMap<>();
+        Set<Path> dataFiles = new HashSet<>();
+        for (String key : keys) {
+            ProgramDependencies dependencies = new ProgramDependencies(key, environment);
+            dependenciesByKey.put(key, dependencies);
+            dataFiles.addAll(dependencies.dataFiles);
+            pathWords.addAll(dependencies.pathWords);
+        }
+        for (Path file : dataFiles) {
+            for (Path sibling : DerivedNames.findSiblings(file, pathWords)) {
+                if (!dataFiles.contains(sibling)) {
+                    dependenciesByKey.computeIfAbsent(
+                            sibling.toString(), key -> new ProgramDependencies(key, environment));
+                }
+            }
+        }
+        return dependenciesByKey;
     }
 
     /** Returns the named scripts that the job's function has written to the working directory. */
@@ -153,23 +179,17 @@ public final class ProgramDigester {
     }
 
     /** Reads no file if the result is unproven. A file among {@code argumentKeys} has no limit. */
-    private Map<String, Long> digestKeys(Set<String> keys, Set<String> argumentKeys) {
-        if (keys.size() > ProgramVersions.MAX_FILE_COUNT) {
-            return UNPROVEN_DIGESTS;
-        }
-        Map<String, ProgramDependencies> dependenciesByKey = new HashMap<>();
+    private Map<String, Long> digestKeys(
+            Map<String, ProgramDependencies> dependenciesByKey, Set<String> argumentKeys) {
         Set<Path> indirectFiles = new HashSet<>();
-        for (String key : keys) {
-            ProgramDependencies dependencies = new ProgramDependencies(key, environment);
+        for (ProgramDependencies dependencies : dependenciesByKey.values()) {
             if (!dependencies.isProven()) {
                 return UNPROVEN_DIGESTS;
             }
             indirectFiles.addAll(dependencies.files);
             dependencies.logs.forEach(log -> initialSizesByLog.put(log, log.toFile().length()));
-            if (dependencies.logs.stream().noneMatch(log -> log.toString().equals(key))) {
-                dependenciesByKey.put(key, dependencies);
-            }
         }
+        initialSizesByLog.keySet().forEach(log -> dependenciesByKey.remove(log.toString()));
         indirectFiles.removeIf(file -> argumentKeys.contains(file.toString()));
         if (ProgramDependencies.exceedsSizeLimit(indirectFiles)) {
             return UNPROVEN_DIGESTS;

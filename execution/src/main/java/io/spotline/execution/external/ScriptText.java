@@ -62,7 +62,7 @@ final class ScriptText {
     /** The words that are not adjacent to a slash. Each can be a program on the PATH. */
     final Set<String> programWords = new LinkedHashSet<>();
 
-    /** The words that follow a slash or a quote, or precede a slash. */
+    /** The words that follow a slash, a quote or a closing brace, or precede a slash. */
     final Set<String> pathWords = new LinkedHashSet<>();
 
     /** Each can be a variable or a module. Includes {@link #dollarVariables}, which come first. */
@@ -188,7 +188,7 @@ final class ScriptText {
         char previous = match.start() == 0 ? ' ' : code.charAt(match.start() - 1);
         boolean isInPath = previous == '/' || code.startsWith("/", match.end());
         String word = match.group();
-        if (isInPath || previous == '"' || previous == '\'') {
+        if (isInPath || "\"'}".indexOf(previous) >= 0) {
             pathWords.add(word);
         }
         // A name can directly follow an option or an escape, as in -MModel, \nsort or ${1-sort}.

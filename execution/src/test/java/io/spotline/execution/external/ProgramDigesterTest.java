@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgramDigesterTest {
     @TempDir Path directory;
@@ -308,6 +309,17 @@ class ProgramDigesterTest {
             file.setLength(1L << 40);
         }
         assertThat(digestCommand(directory + "/hg38")).containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @Test
+    @ExpectedToFail("Only the content proves two copies equal, and over 4 GiB it is not read")
+    void permitsReuseWithAnIndexOfFiveGibibytes() throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(directory + "/hg38.bwt", "rw")) {
+            file.setLength(5L << 30);
+        }
+
+        assertThat(digestCommand(directory + "/hg38"))
+                .doesNotContainKey(ProgramVersions.UNPROVEN_NAME);
     }
 
     private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {

@@ -24,6 +24,7 @@ class ScriptCorpusTest {
     @BeforeEach
     void createMachine() throws IOException {
         writeFile("data/panel_1.txt", "1");
+        writeFile("data/panel_2.txt", "1");
         writeFile("data/unrelated.txt", "1");
         writeFile("logs/progress.txt", "1");
         writeFile("config/settings.env", "PANEL=ROOT/data/panel_1.txt");
@@ -66,6 +67,10 @@ class ScriptCorpusTest {
                 "open(Path.home() / 'panel_1.txt')",
                 "FILE=ROOT/data/panel_1.txt\necho >> $FILE; cat $FILE",
                 "open('ROOT/data/panel_1.txt', 'a+').read()",
+                "FILE=ROOT/data/panel_2.txt; cat ${FILE/_2/_1}",
+                "FILE=ROOT/data/panel_2.txt; cat ${FILE%_*}_1.txt",
+                "Path('ROOT/data/panel_2.txt').with_name('panel_1.txt')",
+                "cd; cat panel_1.txt",
                 "import lab",
                 "use Lab::Panel;",
                 "perl -MLab::Panel"
@@ -122,6 +127,11 @@ class ScriptCorpusTest {
                 "open(my $log, '>>', 'ROOT/logs/progress.txt'); s/a/b/; print if /^chr/",
                 "open LOG, \">>ROOT/logs/progress.txt\";",
                 "$5 ~ /x/ { print $1 / 2 >> \"ROOT/logs/progress.txt\" }",
+                "LOGS=ROOT/logs\nLOG=\"$LOGS/progress.txt\"\nmkdir -p \"$LOGS\"; date >> \"$LOG\"",
+                "LOG=\"${LOG:-ROOT/logs/progress.txt}\"\necho \"start\">>$LOG",
+                "LOG = Path('ROOT/logs/progress.txt')\nLOG.open('a')",
+                "my $log = 'ROOT/logs/progress.txt'; open(F, '>>', $log) or die \"$log: $!\";",
+                "cd $(dirname $0); sed 's/a.*/é/'",
                 "curl https://example.org/home/ $PREFIX/lib ./bin/"
             })
     void ignoresIrrelevantChanges(String script) throws IOException {
@@ -132,6 +142,40 @@ class ScriptCorpusTest {
             writeFile(name, "12");
         }
         variables.putAll(Map.of("HOSTNAME", "second", "USER", "second", "OTHER", "1"));
+        assertThat(records).allMatch(this::isCurrent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tools/settings.json",
+                "tools/node_modules/model/index.js",
+                "data/panel_1.gtf"
+            })
+    void noticesAnEditOfAFileThatAnInstalledScriptDerives(String name) throws IOException {
+        writeFile(name, "1");
+        Path script =
+                writeFile(
+                        "tools/run.js",
+                        "require('./settings'); require('model'); read(argv[2].replace('.txt', '.gtf'))");
+        Map<String, Long> digests =
+                createDigester("none")
+                        .digestPrograms(
+                                List.of(script.toString()),
+                                List.of(directory + "/data/panel_1.txt"));
+        assertThat(isCurrent(digests)).isTrue();
+
+        writeFile(name, "2");
+        assertThat(isCurrent(digests)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A file that starts with a named prefix can be an input")
+    void ignoresItsOwnOutputBesideAPrefix() throws IOException {
+        List<Map<String, Long>> records =
+                recordProvenScript("PREFIX=ROOT/data/sorted; sort -o $PREFIX.$$");
+
+        writeFile("data/sorted.123", "1");
         assertThat(records).allMatch(this::isCurrent);
     }
 
