@@ -46,7 +46,7 @@ The independent testers (models) of later fixes read those fixes' changes of tes
 | 38d4afb7 | The replacement of `stageWithAPartlyUnreadableConstantIsComparable` | Weaker: it tests a library's class instead of the job's own record, and missed a stale result. |
 | 12283ce5 | `endOfTenureDoesNotInterruptAPublication`, two proxies of `ObjectStoreContract`, `reportsAPossiblePublicationOnlyOnceTheManifestWasSent` | Weaker: no publication is asserted, the proxies bypass S3's own method, and no case fails after an applied PUT. dfb077dc tightened them. |
 | 12283ce5 | The mutant `commit_protocol`, and the checker's `decode_retained_stages` | The mutant is easier to detect. The earlier one removed one wait for the decision log, which breaks no promise since `PublicationAttempts` waits too. The check accepts more retained stages, with a negative control. |
-| 96dc6d06 | `SortTest.shufflesRecordsThatExceedEveryBuffer` | Undivided runs are checked as before. Records of 3 MB must now be refused by a piece, which is a known issue, so equal output after a division is tested only at 1,048,000 bytes. |
+| 96dc6d06 | `SortTest.shufflesRecordsThatExceedEveryBuffer` | Weaker: it tested equal output after a division only at 1,048,000 bytes. The original test is restored since [the fix](bugs/one-large-record-disables-division.md). |
 | 2bcfd6c8 | `repeatedJobPublishesAgainIfItsOutputIsDeleted` | The same assertions, but it no longer deletes the output before a worker connects. `repeatedJobPublishesAgainIfItsOutputIsDeletedBeforeAWorkerConnects` now does. |
 | 347aa4f8 | `StageEditTest` | Weaker on reuse, as the revert intends. It still excludes stale reuse. |
 | 37846216 | `StoreCopyIT.newLeaderRestoresTheCopies` | Stricter assertions, but it no longer kills the leader before the copies' record commits. `newLeaderCompletesTheJobAndDeletesCopiesThatMayBeUnrecorded` now has that timing. |

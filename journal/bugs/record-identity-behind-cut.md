@@ -8,13 +8,9 @@
   of a copy are equal depends only on its content. A record without an equivalent copy passes unchanged, and makes the stage indivisible as before.
   Tasks that end in runs have no pieces, and copy nothing.
 - Regressions, found by an independent tester (a model): A contig that many records share was copied for each, and an unfinished job of 0.3.0 changed its
-  bytes. Values of over 2^20 elements are now shared, a record of over 1 MiB makes its stage indivisible, and earlier releases' jobs copy only pieces
-  (`sharesALargeArrayAndRefusesItsDivision`, `CutVersionTest`).
+  bytes. See [shared values](shared-value-is-copied-for-each-record.md) and [upgraded jobs](upgraded-job-depends-on-division.md).
 - Options: Encoding and decoding each record would also copy the bytes of strings. No encoding can preserve the identity of a captured object.
-- Cost: `row == sentinel` is always false behind the cut; the determinism rules have always forbidden it. A shorter array that many records share is copied
-  for each. Median compute time of 3 runs on 4 cores of a loaded machine: `AggregationJob` with 30 million rows 18.8 s before and 21.7 s after,
+- Cost: `row == sentinel` is always false behind the cut; the determinism rules have always forbidden it.
+  Median compute time of 3 runs on 4 cores of a loaded machine: `AggregationJob` with 30 million rows 18.8 s before and 21.7 s after,
   the `small` nightly pipeline 39.0 s and 36.0 s. Runs of one build differed by up to 36%.
 - Tests: `PieceCodecTest.comparesReferencesAsAnUndividedTaskDoes` and `deduplicatesRecordsWithArraysAsAnUndividedTaskDoes`.
-- Open, found by an independent tester (a model), with no fix tried: A million records that share a list of 20,000 elements were unfinished after 45 s,
-  and take 15 s on 0.3.0. One record of 1.2 MB made a stage take 20.7 s instead of 4.5 s. A lower limit would help the first and worsen the second
-  (`copiesASharedArrayAtMostOnce`, `dividesAStageWithOneLargeRecord`).

@@ -4,7 +4,6 @@ import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Array;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -20,14 +19,10 @@ import java.util.function.UnaryOperator;
  * only on its content, so a value and its decoded form have indistinguishable copies.
  *
  * <p>What has no equivalent copy is returned itself: a record whose constructor throws or changes
- * its components, a value over {@link #MAX_COPIED_LENGTH}, and a list that is not {@linkplain
- * ListClasses#isReplaceable replaceable}.
+ * its components, and a list that is not {@linkplain ListClasses#isReplaceable replaceable}.
  */
 @SuppressWarnings("UnusedMethod") // Method handles call the private methods.
 public final class DeepCopiers {
-    /** In elements of a string, array or list. Many records can share a longer one. */
-    public static final int MAX_COPIED_LENGTH = 1 << 20;
-
     private static final ClassValue<UnaryOperator<Object>> COPIERS =
             new ClassValue<>() {
                 @Override
@@ -63,53 +58,30 @@ public final class DeepCopiers {
 
     /** Returns a handle from Object to Object, which accepts null. */
     private static MethodHandle createCopy(DataType dataType) {
-        MethodHandle copy =
-                Copiers.passNull(
-                        switch (dataType) {
-                            case DataType.Enumeration _ -> MethodHandles.identity(Object.class);
-                            case DataType.Primitive(Class<?> type) ->
-                                    MethodHandles.identity(type)
-                                            .asType(methodType(type, type).wrap());
-                            case DataType.PrimitiveArray _ -> Copiers.createHandle(dataType);
-                            case DataType.Text _ ->
-                                    findMethod(
+        return Copiers.passNull(
+                switch (dataType) {
+                    case DataType.Enumeration _ -> MethodHandles.identity(Object.class);
+                    case DataType.Primitive(Class<?> type) ->
+                            MethodHandles.identity(type).asType(methodType(type, type).wrap());
+                    case DataType.PrimitiveArray _ -> Copiers.createHandle(dataType);
+                    case DataType.Text _ ->
+                            findMethod(DeepCopiers.class, "copyValue", String.class, String.class);
+                    case DataType.Value(Class<?> type) ->
+                            findMethod(DeepCopiers.class, "copyValue", type, type);
+                    case DataType.Sequence(DataType element) ->
+                            findMethod(
                                             DeepCopiers.class,
-                                            "copyValue",
-                                            String.class,
-                                            String.class);
-                            case DataType.Value(Class<?> type) ->
-                                    findMethod(DeepCopiers.class, "copyValue", type, type);
-                            case DataType.Sequence(DataType element) ->
-                                    findMethod(
-                                                    DeepCopiers.class,
-                                                    "copyList",
-                                                    List.class,
-                                                    MethodHandle.class,
-                                                    List.class)
-                                            .bindTo(createCopy(element));
-                            case DataType.Composite record ->
-                                    Copiers.createRecordHandle(
-                                            record,
-                                            component -> !component.declaredType().isPrimitive(),
-                                            DeepCopiers::createCopy);
-                        });
-        return dataType instanceof DataType.Text
-                        || dataType instanceof DataType.PrimitiveArray
-                        || dataType instanceof DataType.Sequence
-                ? MethodHandles.guardWithTest(
-                        findMethod(
-                                DeepCopiers.class, "exceedsMaxLength", boolean.class, Object.class),
-                        MethodHandles.identity(Object.class),
-                        copy)
-                : copy;
-    }
-
-    private static boolean exceedsMaxLength(Object value) {
-        int length =
-                value instanceof String text
-                        ? text.length()
-                        : value instanceof List<?> list ? list.size() : Array.getLength(value);
-        return length > MAX_COPIED_LENGTH;
+                                            "copyList",
+                                            List.class,
+                                            MethodHandle.class,
+                                            List.class)
+                                    .bindTo(createCopy(element));
+                    case DataType.Composite record ->
+                            Copiers.createRecordHandle(
+                                    record,
+                                    component -> !component.declaredType().isPrimitive(),
+                                    DeepCopiers::createCopy);
+                });
     }
 
     /** Returns a handle from two Objects, which can be null, to whether their content is equal. */

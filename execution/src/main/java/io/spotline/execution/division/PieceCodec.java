@@ -4,7 +4,6 @@ import io.spotline.execution.codec.ByteReader;
 import io.spotline.execution.codec.ByteWriter;
 import io.spotline.execution.codec.Codec;
 import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.DeepCopiers;
 import java.util.Arrays;
 
 /**
@@ -32,11 +31,6 @@ public final class PieceCodec<T> implements Codec<T> {
         int startOffset = writer.getPosition();
         codec.encode(writer, record);
         ByteWriter.checkRecordSize(writer.getPosition() - startOffset);
-        if (writer.getPosition() - startOffset > DeepCopiers.MAX_COPIED_LENGTH) {
-            throw new IllegalArgumentException(
-                    "A record of over %d bytes can have parts that an undivided task does not copy"
-                            .formatted(DeepCopiers.MAX_COPIED_LENGTH));
-        }
         if (!type.isRecord()) {
             return;
         }

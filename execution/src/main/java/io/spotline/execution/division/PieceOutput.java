@@ -17,6 +17,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private final TaskContext task;
     private final RangeEnvironment environment;
     private final Codec<T> codec;
+    private final CopyBudget budget;
     private final ByteWriter buffer = ByteWriter.createExactWriter();
     private PartitionWriter file;
     private long firstPosition;
@@ -27,6 +28,7 @@ public final class PieceOutput<T> extends Operator<T> {
         this.task = task;
         this.environment = environment;
         codec = new PieceCodec<>(type);
+        budget = CopyBudget.createBudget(task);
         firstPosition = task.getTask().getRange().getFirst();
         file = openFile(task);
         task.registerResource(() -> file.close());
@@ -47,6 +49,9 @@ public final class PieceOutput<T> extends Operator<T> {
     @Override
     public void emit(T record) {
         task.recordActivity();
+        if (!budget.admitRecord(record)) {
+            throw task.recordIndivisibility(budget.describeRefusal());
+        }
         int startOffset = buffer.getPosition();
         try {
             codec.encode(buffer, record);

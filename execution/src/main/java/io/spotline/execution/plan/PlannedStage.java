@@ -97,17 +97,16 @@ record PlannedStage(
         TaskContext task = chain.task;
         Class<Object> cutType = (Class<Object>) plan.cutType();
         boolean isHead = Positions.isHead(task.getTask());
-        boolean copiesAllRecords = task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION;
         if (range == null || isHead) {
             chain.addOutput();
             chain.addOperators(plan.cutIndex(), operators.size());
-            if (copiesAllRecords) {
+            if (task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION) {
                 chain.addLink(
                         chain.currentName,
-                        new CutOperator<>(cutType, chain.links.getFirst().operator));
+                        new CutOperator<>(task, cutType, chain.links.getFirst().operator));
             }
         } else {
-            CutOperator.checkDivisibility(task, cutType);
+            CutOperator.checkPlanVersion(task);
             chain.addLink(output.name(), new PieceOutput<>(task, range, cutType));
         }
         int laterCount = chain.links.size();
@@ -120,14 +119,13 @@ record PlannedStage(
         long endPosition = task.closeRange(range.getGate());
         if (isHead && endPosition != Positions.END) {
             task.checkFailure();
-            CutOperator.checkDivisibility(task, cutType);
+            CutOperator.checkPlanVersion(task);
             chain.links.getLast().operator.releaseMemory();
-            Operator<Object> consumer = chain.links.getFirst().operator;
             StageReaders.readSegments(
                     task.openPieces(task.awaitPieces(range)),
                     new PieceCodec<>(cutType),
                     null,
-                    copiesAllRecords ? consumer : new CutOperator<>(cutType, consumer));
+                    chain.links.getFirst().operator);
         }
     }
 

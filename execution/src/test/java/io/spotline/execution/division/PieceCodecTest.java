@@ -34,7 +34,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -209,25 +208,50 @@ class PieceCodecTest {
     }
 
     @Test
-    void sharesALargeArrayAndRefusesItsDivision() throws Exception {
-        byte[] contig = new byte[2 << 20];
-        Job job = createJob(byte[].class, _ -> contig, row -> "" + List.of(contig).contains(row));
+    void sharesAnOversizedArrayAndRefusesItsDivision() throws Exception {
+        int[] depths = new int[9 << 20];
+        Job job = createJob(int[].class, _ -> depths, row -> "" + List.of(depths).contains(row));
 
         assertThat(runUndivided(job)).containsOnly("true");
         assertIndivisible(job, "does not copy");
     }
 
     @Test
-    @ExpectedToFail("The cut copies a shared value of up to 2^20 elements for each record")
-    void copiesASharedArrayAtMostOnce() throws Exception {
-        byte[] contig = new byte[20_000];
-        Job job = createJob(byte[].class, _ -> contig, row -> "" + System.identityHashCode(row));
+    void copiesASharedArrayABoundedNumberOfTimes() throws Exception {
+        byte[] contig = new byte[500_000];
+        Job job =
+                pipeline ->
+                        pipeline.range(100_000)
+                                .map(byte[].class, _ -> contig)
+                                .writeText(
+                                        "rows",
+                                        row -> List.of(contig).contains(row) ? "original" : "copy");
 
-        assertThat(Set.copyOf(runUndivided(job))).hasSize(1);
+        assertThat(runUndivided(job).stream().filter("copy"::equals).count()).isLessThan(15_000);
     }
 
     @Test
-    @ExpectedToFail("PieceCodec refuses a record of over 1 MiB")
+    void refusesTheDivisionOnceAnUndividedTaskPassesOriginals() throws Exception {
+        long[] depths = new long[2 << 20];
+        Job job = createJob(long[].class, _ -> depths, row -> "" + List.of(depths).contains(row));
+
+        assertThat(runUndivided(job)).startsWith("false").endsWith("true");
+        assertIndivisible(job, "repeat large values");
+    }
+
+    @Test
+    void copiesALargeSharedArrayInDividedAndUndividedTasks() throws Exception {
+        byte[] contig = new byte[2 << 20];
+        Job job =
+                createJob(
+                        byte[].class,
+                        index -> index % 100 == 0 ? contig : new byte[1],
+                        row -> "" + List.of(contig).contains(row));
+
+        assertThat(runDivided(job)).containsOnly("false").isEqualTo(runUndivided(job));
+    }
+
+    @Test
     void dividesAStageWithOneLargeRecord() throws Exception {
         assertEqualOutput(
                 createJob(

@@ -8,16 +8,11 @@ import static io.spotline.execution.operator.OperatorFixtures.generateRows;
 import static io.spotline.execution.operator.OperatorFixtures.pickOne;
 import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Dataset;
-import io.spotline.api.Job;
-import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.TestJobs;
 import io.spotline.execution.TestJobs.Result;
 import io.spotline.execution.operator.OperatorFixtures.RankOrder;
 import io.spotline.execution.operator.OperatorFixtures.Row;
-import io.spotline.protocol.message.FailureKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -77,34 +72,19 @@ class SortTest {
 
     @Test
     void shufflesRecordsThatExceedEveryBuffer() throws Exception {
-        Job job = createLargeRecordJob(3_000_000);
-
-        Result result = TestJobs.runJob(job, TestJobs.TINY_BUDGET);
+        Result result =
+                runAtBothBudgets(
+                        pipeline ->
+                                pipeline.range(3)
+                                        .map(
+                                                byte[].class,
+                                                number -> new byte[(int) (3_000_000 - number)])
+                                        .distinct()
+                                        .sortBy(byte[].class, bytes -> bytes)
+                                        .writeText(
+                                                "lengths",
+                                                bytes -> Integer.toString(bytes.length)));
 
         assertThat(result.getLines("lengths")).containsExactly("2999998", "2999999", "3000000");
-        assertThat(result.getDigestsAndSizes())
-                .isEqualTo(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getDigestsAndSizes());
-        // After this failure, the leader runs the stage undivided.
-        assertThatThrownBy(() -> runAtBothBudgets(job))
-                .isInstanceOfSatisfying(
-                        TaskFailedException.class,
-                        failure ->
-                                assertThat(failure.getKind())
-                                        .isEqualTo(FailureKind.FAILURE_KIND_INDIVISIBLE));
-    }
-
-    @Test
-    void dividesATaskWithRecordsJustBelowTheLimitOfAPiece() throws Exception {
-        assertThat(runAtBothBudgets(createLargeRecordJob(1_048_000)).getLines("lengths"))
-                .containsExactly("1047998", "1047999", "1048000");
-    }
-
-    private static Job createLargeRecordJob(int maxLength) {
-        return pipeline ->
-                pipeline.range(3)
-                        .map(byte[].class, number -> new byte[(int) (maxLength - number)])
-                        .distinct()
-                        .sortBy(byte[].class, bytes -> bytes)
-                        .writeText("lengths", bytes -> Integer.toString(bytes.length));
     }
 }

@@ -12,44 +12,20 @@ import io.spotline.execution.TestJobs;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobStart;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CutVersionTest {
-    @Test
-    void refusesToDivideRecordsWithArraysOfAnEarlierRelease(@TempDir Path directory) {
-        assertThatThrownBy(
-                        () ->
-                                runDividedJob(
-                                        directory, "byte[]", "new byte[1]", "row.equals(sample)"))
-                .hasMessageContaining("has an array")
-                .isInstanceOfSatisfying(
-                        TaskFailedException.class,
-                        failure ->
-                                assertThat(failure.getKind())
-                                        .isEqualTo(FailureKind.FAILURE_KIND_INDIVISIBLE));
-    }
-
-    @Test
-    void dividesOtherRecordsOfAnEarlierRelease(@TempDir Path directory) throws Exception {
-        assertThat(runDividedJob(directory, "long", "1", "row.equals(sample)"))
-                .containsOnly("true");
-    }
-
-    @Test
-    @ExpectedToFail("Below plan version 4, only the records of pieces are copies")
-    void divisionKeepsReferenceEqualityOfAnEarlierRelease(@TempDir Path directory)
-            throws Exception {
-        assertThat(runDividedJob(directory, "long", "1", "row == sample")).containsOnly("true");
-    }
-
-    private static List<String> runDividedJob(
-            Path directory, String barcodeType, String barcode, String comparison)
+    @ParameterizedTest
+    @CsvSource({
+        "byte[], new byte[1], row.equals(sample)",
+        "long, 1, row.equals(sample)",
+        "long, 1, row == sample"
+    })
+    void divisionKeepsReferenceEqualityOfAnEarlierRelease(
+            String barcodeType, String barcode, String comparison, @TempDir Path directory)
             throws Exception {
         Path jar =
                 EditedJobs.buildJar(
@@ -69,11 +45,20 @@ class CutVersionTest {
                 JobJars.createJobStart(jar, "org.example.Edited", Map.of()).toBuilder();
         start.getGraphBuilder().setPlanVersion(3);
 
-        try (RandomlyDividedJob job =
-                new RandomlyDividedJob(JobLoader.loadSubmittedJob(jar, start.build()), 1)) {
-            List<String> lines = TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("out");
-            assertThat(job.getPieceCount()).isPositive();
-            return lines;
+        try (LoadedJob job = JobLoader.loadSubmittedJob(jar, start.build())) {
+            // After this failure, the leader runs the stage undivided.
+            assertThatThrownBy(
+                            () ->
+                                    TestJobs.runJob(
+                                            new RandomlyDividedJob(job, 1), TestJobs.LARGE_BUDGET))
+                    .hasMessageContaining("an earlier release")
+                    .isInstanceOfSatisfying(
+                            TaskFailedException.class,
+                            failure ->
+                                    assertThat(failure.getKind())
+                                            .isEqualTo(FailureKind.FAILURE_KIND_INDIVISIBLE));
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("out"))
+                    .containsOnly("true");
         }
     }
 

@@ -1,0 +1,68 @@
+package io.spotline.execution.division;
+
+import io.spotline.execution.codec.HeapSizes;
+import io.spotline.execution.codec.RepeatedValues;
+import io.spotline.execution.task.TaskContext;
+
+/**
+ * Decides which records of a task cross the cut as copies. Copies of a value that many records
+ * share would take quadratic time, so they end once the budget is exhausted.
+ *
+ * <p>Each decision depends only on the content of the records so far, which a piece preserves. It
+ * is therefore the same in a head and in an undivided task.
+ */
+final class CopyBudget {
+    // All sizes are those of HeapSizes.
+    private static final long MAX_RECORD_BYTES = 64 << 20;
+    private static final long MIN_COUNTED_BYTES = 16 << 10;
+    private static final long FREE_STAGE_BYTES = 4L << 30;
+    private static final int MAX_REPEAT_FACTOR = 3;
+
+    private final RepeatedValues repeatedValues = new RepeatedValues(MIN_COUNTED_BYTES);
+    private long freeBytes;
+
+    // Of the large records after the free ones.
+    private long repeatedBytes;
+    private long distinctBytes;
+
+    /** The first {@code freeBytes} of large records are copied even if they are all equal. */
+    CopyBudget(long freeBytes) {
+        this.freeBytes = freeBytes;
+    }
+
+    static CopyBudget createBudget(TaskContext task) {
+        return new CopyBudget(
+                FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
+    }
+
+    /** Returns whether the task's next record, {@code record}, is copied. */
+    boolean admitRecord(Object record) {
+        if (isExhausted()) {
+            return false;
+        }
+        long byteCount = HeapSizes.extrapolateBytes(record);
+        if (byteCount < MIN_COUNTED_BYTES) {
+            return true;
+        }
+        freeBytes -= byteCount;
+        if (freeBytes < 0) {
+            long repeatedByteCount = repeatedValues.addValue(record);
+            repeatedBytes += repeatedByteCount;
+            distinctBytes += byteCount - repeatedByteCount;
+        }
+        return byteCount <= MAX_RECORD_BYTES && !isExhausted();
+    }
+
+    /** Returns whether no further record is copied. */
+    boolean isExhausted() {
+        return repeatedBytes > MAX_REPEAT_FACTOR * distinctBytes;
+    }
+
+    /** Call after {@link #admitRecord} has returned false. */
+    String describeRefusal() {
+        return isExhausted()
+                ? "its records repeat large values, which an undivided task does not copy"
+                : "a record takes over %d MiB of heap, which an undivided task does not copy"
+                        .formatted(MAX_RECORD_BYTES >> 20);
+    }
+}
