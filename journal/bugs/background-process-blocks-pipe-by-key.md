@@ -8,5 +8,13 @@
 - Test: `FormatVersionTest.jobOfRelease030DoesNotWaitForBackgroundProcesses`, `PipeByKeyTest.ignoresTheSleepThatAKilledTimerLeaves`,
   `PipeTest.waitsForABackgroundProcessThatWritesWithoutComputing`. No test covers the threshold of 5%.
 
-**Open:** Another independent tester (a model) left a monitor that appends to a log. Each write counts as progress, so the job was still `running` after 790 s; 0.3.0 took 1 s.
-No fix was tried. The wait stays, because a truncated output is worse (`PipeTest.finishesDespiteABackgroundProcessThatLogsForever`).
+## A background logger
+
+- Found by: another independent tester (a model).
+- Symptom: With a monitor that appends to a log, the job was still `running` after 790 s, without a message. 0.3.0 took 1 s.
+- Cause: Each modified file counted as progress, without a limit.
+- Fix: The task's log names the processes and the remedy after 5 s. Modified files extend the wait to at most 30 minutes, and the attempt then fails with the same text.
+- Why the run cannot succeed: `(until finished; do date; sleep 30; done; fetch >>out.txt) >log &` has the same processes, descriptors and writes as a
+  monitor until its last step. Any rule that accepts the monitor commits that truncated `out.txt`.
+- Cost: A new job with such a monitor needs `setsid`. A real writer that uses under 5% of a core for 30 minutes needs `wait`.
+- Test: `PipeTest.killsAndNamesABackgroundProcessThatLogsForever`, which replaces the expected failure `finishesDespiteABackgroundProcessThatLogsForever`.

@@ -3,6 +3,7 @@ package io.spotline.execution.pipe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.pipe.CommandSession.ProcessStatus;
 import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -19,7 +20,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
@@ -49,6 +49,9 @@ final class CommandProcess implements Closeable {
     private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
     // A background process that only polls uses under 5% of a core. A tick is 10 ms.
     private static final int MIN_PROGRESS_TICKS_PER_SECOND = 5;
+    // Modified files justify only a bounded wait, because a logger modifies its file forever.
+    private static final int MAX_IDLE_PERIOD_COUNT = 3;
+    private static final Duration WAIT_LOG_DELAY = Duration.ofSeconds(5);
     private static final int SIGNAL_STATUS_BASE = 128;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
@@ -255,10 +258,8 @@ final class CommandProcess implements Closeable {
             failure = "exited before it had read all of its input";
         }
         // The input has ended, so awaitsSession has its final value.
-        if (failure == null && awaitsSession && !waitForEndOfSession()) {
-            failure =
-                    "exited, but left a background process that was idle for %d s and could still write an output file; wait for it, kill it, or start it with setsid"
-                            .formatted(idleOutputTimeout.toSeconds());
+        if (failure == null && awaitsSession) {
+            failure = waitForEndOfSession();
         }
         checkCancellation();
         if (outputFailure != null) {
@@ -312,33 +313,54 @@ final class CommandProcess implements Closeable {
     }
 
     /**
-     * Returns false if the session's processes do not exit, compute or modify a file for {@code
-     * idleOutputTimeout}.
+     * Returns null once the session's processes have exited. Returns a failure if they do not
+     * compute for {@code idleOutputTimeout}, or for a multiple of that while they modify files.
      */
-    private boolean waitForEndOfSession() throws IOException, InterruptedException {
-        long progressNanos = System.nanoTime();
-        long progressTicks = 0;
-        for (OptionalLong ticks = CommandSession.sumCpuTicks(process.pid());
-                ticks.isPresent();
-                ticks = CommandSession.sumCpuTicks(process.pid())) {
+    private @Nullable String waitForEndOfSession() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        long periodStartNanos = startNanos;
+        long periodStartTicks = 0;
+        int idlePeriodCount = 0;
+        boolean isWaitLogged = false;
+        for (List<ProcessStatus> processes = CommandSession.listProcesses(process.pid());
+                !processes.isEmpty();
+                processes = CommandSession.listProcesses(process.pid())) {
             checkCancellation();
             checkTimeout();
             pollOutput();
-            if (Math.abs(ticks.getAsLong() - progressTicks)
-                    >= MIN_PROGRESS_TICKS_PER_SECOND * idleOutputTimeout.toSeconds()) {
-                progressTicks = ticks.getAsLong();
-                progressNanos = System.nanoTime();
-            } else if (System.nanoTime() - progressNanos > idleOutputTimeout.toNanos()) {
-                if (!hasRecentlyModifiedFile()) {
-                    return false;
+            long nowNanos = System.nanoTime();
+            if (!isWaitLogged && nowNanos - startNanos > WAIT_LOG_DELAY.toNanos()) {
+                isWaitLogged = true;
+                errorFile.logLine(
+                        "The task waits, because the command " + describeProcesses(processes, ""));
+            }
+            long ticks = processes.stream().mapToLong(ProcessStatus::cpuTicks).sum();
+            boolean hasComputed =
+                    Math.abs(ticks - periodStartTicks)
+                            >= MIN_PROGRESS_TICKS_PER_SECOND * idleOutputTimeout.toSeconds();
+            if (hasComputed || nowNanos - periodStartNanos > idleOutputTimeout.toNanos()) {
+                periodStartTicks = ticks;
+                periodStartNanos = nowNanos;
+                idlePeriodCount = hasComputed ? 0 : idlePeriodCount + 1;
+                if (idlePeriodCount == MAX_IDLE_PERIOD_COUNT
+                        || (!hasComputed && !hasRecentlyModifiedFile())) {
+                    return describeProcesses(
+                            processes,
+                            "did not compute for %d s but "
+                                    .formatted(idlePeriodCount * idleOutputTimeout.toSeconds()));
                 }
-                progressTicks = ticks.getAsLong();
-                progressNanos = System.nanoTime();
             }
             Thread.sleep(POLL_INTERVAL);
         }
         awaitsSession = false;
-        return true;
+        return null;
+    }
+
+    private static String describeProcesses(List<ProcessStatus> processes, String idleClause) {
+        return "exited and left the background processes %.200s, which %scould still write an output file; wait for them, kill them, or start them with setsid"
+                .formatted(
+                        processes.stream().map(ProcessStatus::name).distinct().toList(),
+                        idleClause);
     }
 
     private boolean hasRecentlyModifiedFile() throws IOException {
@@ -423,7 +445,8 @@ final class CommandProcess implements Closeable {
         boolean isIncomplete =
                 process.isAlive()
                         || outputCopier.isAlive()
-                        || (awaitsSession && CommandSession.sumCpuTicks(process.pid()).isPresent());
+                        || (awaitsSession
+                                && !CommandSession.listProcesses(process.pid()).isEmpty());
         List<ProcessHandle> descendants =
                 process.isAlive() ? process.descendants().toList() : List.of();
         // The parent goes first: it could otherwise outlive a child and exit with status 0.

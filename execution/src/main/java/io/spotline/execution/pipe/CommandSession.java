@@ -10,11 +10,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session and process group of one command. Its {@code kill 0} does not reach the worker, and a
@@ -85,37 +87,59 @@ public final class CommandSession {
         input.flush();
     }
 
+    /** A tick is 10 ms of CPU time. */
+    record ProcessStatus(String name, long sessionId, boolean hasExited, long cpuTicks) {}
+
     /**
-     * Returns the CPU time of the session's running processes, or empty if it has none. Omits
-     * {@code sleep}, which a killed timer leaves and which writes no file.
+     * Returns the session's running processes. Omits {@code sleep}, which a killed timer leaves and
+     * which writes no file.
      */
-    static OptionalLong sumCpuTicks(long sessionId) {
-        return Stream.of(Objects.requireNonNull(new File("/proc").list()))
-                .filter(name -> Character.isDigit(name.charAt(0)))
-                .flatMapToLong(pid -> readCpuTicks(pid, sessionId))
-                .reduce(Long::sum);
+    static List<ProcessStatus> listProcesses(long sessionId) {
+        List<ProcessStatus> processes = new ArrayList<>();
+        Set<String> visitedPids = new HashSet<>();
+        // A listed process that has exited can have started a child that is not listed.
+        boolean mayBeIncomplete = true;
+        while (mayBeIncomplete && processes.isEmpty()) {
+            mayBeIncomplete = false;
+            for (String pid : Objects.requireNonNull(new File("/proc").list())) {
+                if (!Character.isDigit(pid.charAt(0)) || !visitedPids.add(pid)) {
+                    continue;
+                }
+                ProcessStatus status = readStatus(pid);
+                if (status != null && status.sessionId != sessionId) {
+                    continue;
+                }
+                if (status == null || status.hasExited || status.name.equals("sleep")) {
+                    mayBeIncomplete = true;
+                } else {
+                    processes.add(status);
+                }
+            }
+        }
+        return processes;
     }
 
-    private static LongStream readCpuTicks(String pid, long sessionId) {
+    /** Returns null if the process no longer exists. */
+    private static @Nullable ProcessStatus readStatus(String pid) {
         String status;
         try (InputStream input = new FileInputStream("/proc/" + pid + "/stat")) {
             status = new String(input.readAllBytes(), ISO_8859_1);
         } catch (IOException _) {
-            // The process has exited.
-            return LongStream.empty();
+            return null;
         }
+        int nameEndIndex = status.lastIndexOf(')');
         String[] fields =
-                status.substring(status.lastIndexOf(')') + 1)
-                        .strip()
-                        .split(" ", SYSTEM_TICKS_INDEX + 2);
-        return fields.length > SYSTEM_TICKS_INDEX
-                        && Long.parseLong(fields[SESSION_INDEX]) == sessionId
-                        && !fields[STATE_INDEX].equals("Z")
-                        && !status.startsWith(pid + " (sleep) ")
-                ? LongStream.of(
-                        Long.parseLong(fields[USER_TICKS_INDEX])
-                                + Long.parseLong(fields[SYSTEM_TICKS_INDEX]))
-                : LongStream.empty();
+                status.substring(nameEndIndex + 1).strip().split(" ", SYSTEM_TICKS_INDEX + 2);
+        // A process that is being reaped has the session -1.
+        if (fields.length <= SYSTEM_TICKS_INDEX || fields[SESSION_INDEX].equals("-1")) {
+            return null;
+        }
+        return new ProcessStatus(
+                status.substring(status.indexOf('(') + 1, nameEndIndex),
+                Long.parseLong(fields[SESSION_INDEX]),
+                fields[STATE_INDEX].equals("Z"),
+                Long.parseLong(fields[USER_TICKS_INDEX])
+                        + Long.parseLong(fields[SYSTEM_TICKS_INDEX]));
     }
 
     /** Ends the watchdog, and leaves the session's processes running. */

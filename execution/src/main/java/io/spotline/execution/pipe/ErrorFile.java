@@ -17,11 +17,13 @@ final class ErrorFile {
 
     private final Path path;
     private final OutputStream log;
+    private final OutputStream unredactedLog;
     private long copiedBytes;
     private byte[] tail = new byte[0];
 
     ErrorFile(Path path, OutputStream log) {
         this.path = path;
+        this.unredactedLog = log;
         this.log =
                 Secrets.redactStream(
                         new FilterOutputStream(log) {
@@ -54,6 +56,15 @@ final class ErrorFile {
                     copiedBytes += byteCount) {
                 log.write(buffer, 0, byteCount);
             }
+        } catch (IOException _) {
+            // The log must not fail a task.
+        }
+    }
+
+    /** Adds {@code line}, a message of the engine, to the log. */
+    synchronized void logLine(String line) {
+        try {
+            unredactedLog.write((line + "\n").getBytes(UTF_8));
         } catch (IOException _) {
             // The log must not fail a task.
         }

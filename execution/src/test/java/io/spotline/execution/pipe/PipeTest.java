@@ -1,6 +1,7 @@
 package io.spotline.execution.pipe;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -14,16 +15,14 @@ import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.source.TsvFormat;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.protocol.message.FailureKind;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -33,13 +32,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class PipeTest {
     record Count(int lineCount) {}
 
     @TempDir Path directory;
+    private final ByteArrayOutputStream commandLog = new ByteArrayOutputStream();
 
     @Test
     void startsOneProcessPerBatch() throws Exception {
@@ -203,6 +202,19 @@ class PipeTest {
     }
 
     @Test
+    void waitsForBackgroundProcessesThatForkAndExit() throws Exception {
+        try (CommandProcess process =
+                startScript(
+                        "exec >out.txt; write() { echo $1; [ $1 = 500 ] || write $(($1 + 1)) & }; write 1",
+                        new AtomicBoolean())) {
+            process.includeBackgroundProcesses();
+            process.finishProcess();
+
+            assertThat(Files.readAllLines(directory.resolve("out.txt")).size()).isEqualTo(500);
+        }
+    }
+
+    @Test
     void waitsForABackgroundProcessThatWritesWithoutComputing() throws Exception {
         try (CommandProcess process =
                 startScript(
@@ -236,21 +248,22 @@ class PipeTest {
     }
 
     @Test
-    @ExpectedToFail("A process that appends to a log resembles the writer of an output file.")
-    void finishesDespiteABackgroundProcessThatLogsForever() throws Exception {
-        AtomicBoolean isCancelled = new AtomicBoolean();
+    void killsAndNamesABackgroundProcessThatLogsForever() throws Exception {
         try (CommandProcess process =
                 startScript(
-                        "(while true; do date; sleep 1; done) >monitor.log 2>&1 &",
-                        Duration.ofHours(1),
-                        isCancelled)) {
+                        "(while true; do echo alive; sleep 0.2; done) >monitor.log 2>&1 & echo $!",
+                        Duration.ofSeconds(2),
+                        new AtomicBoolean())) {
+            Path commandLine = Path.of("/proc", waitUntilOutputExists().strip(), "cmdline");
             process.includeBackgroundProcesses();
-            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS)
-                    .execute(() -> isCancelled.set(true));
 
-            process.finishProcess();
-
-            assertThat(isCancelled).isFalse();
+            assertThatThrownBy(process::finishProcess)
+                    .isInstanceOf(CommandFailedException.class)
+                    .hasMessageContainingAll("background processes [sh", "setsid");
+            assertThat(commandLog.toString(UTF_8)).containsOnlyOnce("background processes [sh");
+            waitUntil(
+                    "the background process has exited",
+                    () -> !readIfPresent(commandLine).contains("monitor.log"));
         }
     }
 
@@ -361,7 +374,7 @@ class PipeTest {
                 directory,
                 new ChecksummedFile(
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),
-                new ErrorFile(directory.resolve("stderr"), OutputStream.nullOutputStream()),
+                new ErrorFile(directory.resolve("stderr"), commandLog),
                 new CommandTimer(Duration.ZERO),
                 idleOutputTimeout,
                 isCancelled::get,
