@@ -6,8 +6,8 @@ import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -32,13 +32,16 @@ public final class HangBreaker {
         this.outbox = outbox;
     }
 
-    /** Cancels at most one attempt: the newest, which is a duplicate if there is one. */
+    /**
+     * Cancels at most one attempt, the newest. While no task waits for a slot, only a duplicate
+     * qualifies: an inactive attempt may be healthy, and the job's timeouts end one that hangs.
+     */
     public void cancelHangingAttempt(List<JobRun> jobs) {
         if (outbox.getNowMicros() < nextScanMicros) {
             return;
         }
         nextScanMicros = outbox.getNowMicros() + SCAN_INTERVAL_MICROS;
-        List<Attempt> hangingAttempts = new ArrayList<>();
+        List<Attempt> inactiveAttempts = new ArrayList<>();
         boolean hasWaitingTask = false;
         for (JobRun job : jobs) {
             hasWaitingTask |= !job.runnableStages.isEmpty();
@@ -48,43 +51,53 @@ public final class HangBreaker {
                         continue;
                     }
                     if (!attempt.hasStarted) {
-                        // A second attempt that has just been leased to an idle slot needs none.
-                        hasWaitingTask |=
-                                outbox.getNowMicros() - attempt.progressMicros
-                                        >= SCAN_INTERVAL_MICROS;
+                        hasWaitingTask |= isWaitingForSlot(attempt);
                     } else if (classifier.isCancellable(attempt)) {
-                        hangingAttempts.add(attempt);
+                        inactiveAttempts.add(attempt);
                     } else {
                         return;
                     }
                 }
             }
         }
-        // Before their stage's first result, inactive ranges may only be long.
-        boolean needsSlot =
-                hasWaitingTask
-                        || (fleet.getWorkerCount() > 1
-                                && hangingAttempts.stream()
-                                                .filter(
-                                                        attempt ->
-                                                                attempt.task.stage.results.count
-                                                                        > 0)
-                                                .count()
-                                        > 1);
-        if (needsSlot && !hangingAttempts.isEmpty()) {
-            Attempt newest =
-                    Collections.max(
-                            hangingAttempts,
-                            Comparator.comparingLong(attempt -> attempt.progressMicros));
-            newest.task.hangCancellationCount++;
-            outbox.logMessage(
-                    newest.task.stage.job.id,
-                    "cancelling "
-                            + newest.task
-                            + " on "
-                            + newest.worker
-                            + ": no running task makes progress");
-            attempts.cancelAttempt(newest);
+        if (!hasWaitingTask) {
+            inactiveAttempts.removeIf(attempt -> !hasRunningDuplicate(attempt));
         }
+        inactiveAttempts.stream()
+                .max(Comparator.comparingLong(attempt -> attempt.progressMicros))
+                .ifPresent(this::cancelAttempt);
+    }
+
+    /** An attempt that fetches its input beside an idle slot does not wait for one. */
+    private boolean isWaitingForSlot(Attempt attempt) {
+        WorkerState worker = attempt.worker;
+        return outbox.getNowMicros() - attempt.progressMicros >= SCAN_INTERVAL_MICROS
+                && (attempt.hasFetchedInputs || worker.load > worker.slotCount)
+                && worker.attemptsById.values().stream().anyMatch(HangBreaker::isRunning);
+    }
+
+    private static boolean isRunning(Attempt attempt) {
+        return attempt.hasStarted && !attempt.isBlocked;
+    }
+
+    private static boolean hasRunningDuplicate(Attempt attempt) {
+        return attempt.task.attempts.stream()
+                .anyMatch(
+                        other ->
+                                other != attempt
+                                        && isRunning(other)
+                                        && other.range.getFirst() == attempt.range.getFirst());
+    }
+
+    private void cancelAttempt(Attempt attempt) {
+        attempt.task.hangCancellationCount++;
+        outbox.logMessage(
+                attempt.task.stage.job.id,
+                "cancelling "
+                        + attempt.task
+                        + " on "
+                        + attempt.worker
+                        + ": no running task makes progress");
+        attempts.cancelAttempt(attempt);
     }
 }

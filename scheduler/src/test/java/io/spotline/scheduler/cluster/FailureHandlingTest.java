@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailureHandlingTest {
     private static final long ARRIVAL_TIMEOUT_MICROS = 480_000_000;
@@ -175,7 +174,6 @@ class FailureHandlingTest {
     }
 
     @Test
-    @ExpectedToFail("A silent command sends the same events as one that hangs")
     void keepsSilentAttemptsWhileNoTaskWaits() {
         startJob(2, 3);
         cluster.finishTask(1);
@@ -187,6 +185,37 @@ class FailureHandlingTest {
         }
 
         assertThat(cluster.leases).containsAll(silentLeases);
+    }
+
+    @Test
+    void replacesAHangingDuplicateAndKeepsTheOriginal() {
+        startJob(2, 2);
+        cluster.finishTask(1);
+        Lease original = cluster.leases.getFirst();
+        cluster.startTask(original);
+        cluster.advanceTime(1_000_000);
+        Lease duplicate = cluster.leases.getLast();
+        cluster.startTask(duplicate);
+
+        for (int second = 0; second < 33; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.leases).hasSize(2).contains(original).doesNotContain(duplicate);
+    }
+
+    @Test
+    void keepsASilentAttemptWhileItsDuplicateFetchesOnAnIdleWorker() {
+        startJob(2, 2);
+        cluster.finishTask(1);
+        Lease original = cluster.leases.getFirst();
+        cluster.startTask(original);
+
+        for (int second = 0; second < 50; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(cluster.leases).hasSize(2).contains(original);
     }
 
     @Test
