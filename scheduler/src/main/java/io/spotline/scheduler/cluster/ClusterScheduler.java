@@ -20,6 +20,7 @@ import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.dispatch.FailureRule;
+import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.membership.RegistrationGrace;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.policy.CopyPolicy;
@@ -37,8 +38,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link Scheduler}: routes events to its components and runs their passes. */
@@ -488,12 +492,8 @@ public final class ClusterScheduler implements Scheduler {
         components.shardRepairer.repairGrids();
         components.locations.publishDeltas();
         components.rangeAssigner.assignRanges(runningJobs);
-        boolean hasBacklog = components.gapDispatcher.leaseGaps(runningJobs);
-        long backlogPriority =
-                components.dispatcher.dispatchTasks(
-                        runningJobs, components.splitter.getWaitingStages());
-        components.splitter.requestSplits(
-                runningJobs, hasBacklog ? Long.MAX_VALUE : backlogPriority);
+        long backlogPriority = leaseByPriority(runningJobs);
+        components.splitter.requestSplits(runningJobs, backlogPriority);
         components.speculator.launchDuplicates(
                 runningJobs, components.planner.getUnannouncedRate());
         components.hangBreaker.cancelHangingAttempt(runningJobs);
@@ -503,6 +503,35 @@ public final class ClusterScheduler implements Scheduler {
         components.retainedJobs.startUploads(!jobsById.isEmpty());
         components.replicator.startCopies();
         components.locations.releaseUnreadStages();
+    }
+
+    /**
+     * Leases the gaps and then the tasks of each priority, from the highest. Returns the highest
+     * priority with work that has found no worker, or {@link TaskDispatcher#NO_PRIORITY}.
+     */
+    private long leaseByPriority(List<JobRun> jobs) {
+        NavigableMap<Integer, List<JobRun>> jobsByPriority =
+                jobs.stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        JobRun::getPriority, TreeMap::new, Collectors.toList()));
+        boolean isContended =
+                jobs.stream().filter(job -> !job.runnableStages.isEmpty()).count() > 1;
+        long backlogPriority = TaskDispatcher.NO_PRIORITY;
+        for (Map.Entry<Integer, List<JobRun>> entry : jobsByPriority.descendingMap().entrySet()) {
+            boolean hasGapBacklog = components.gapDispatcher.leaseGaps(entry.getValue());
+            if (hasGapBacklog && entry.getKey() > jobsByPriority.firstKey()) {
+                // A call leases one gap per slot, which leaves the queues to the lower priorities.
+                hasGapBacklog = components.gapDispatcher.leaseGaps(entry.getValue());
+            }
+            boolean hasTaskBacklog =
+                    components.dispatcher.dispatchTasks(
+                            entry.getValue(), components.splitter.getWaitingStages(), isContended);
+            if (hasGapBacklog || hasTaskBacklog) {
+                backlogPriority = Math.max(backlogPriority, entry.getKey());
+            }
+        }
+        return backlogPriority;
     }
 
     private void runHousekeeping(long nowMicros) {

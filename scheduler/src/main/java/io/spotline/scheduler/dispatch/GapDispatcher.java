@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Leases the gaps of divided tasks, each to the slot that is free first. They go before new tasks,
- * because a head holds memory while it waits for them.
+ * Leases the gaps of divided tasks, each to the slot that is free first. They go before new tasks
+ * of the same priority, because a head holds memory while it waits for them.
  */
 public final class GapDispatcher {
     /** A gap waits this much longer for a slot in its column. */
@@ -54,14 +54,15 @@ public final class GapDispatcher {
 
     /** Returns whether a gap that could run has found no worker with room. */
     public boolean leaseGaps(List<JobRun> jobs) {
-        if (divisions.getGapsByTask().isEmpty()) {
+        Set<JobRun> runningJobs = new HashSet<>(jobs);
+        if (divisions.getGapsByTask().keySet().stream()
+                .noneMatch(task -> runningJobs.contains(task.stage.job))) {
             return false;
         }
         if (fleet.getWorkersByLoad().isEmpty() || !hasRoom(fleet.getWorkersByLoad().first())) {
             return true;
         }
         List<TaskGap> gaps = new ArrayList<>();
-        Set<JobRun> runningJobs = new HashSet<>(jobs);
         divisions
                 .getGapsByTask()
                 .forEach(

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leases runnable tasks to workers: by priority, then fairly among jobs, and by urgency within a
+ * Leases runnable tasks to workers: fairly among the jobs of one priority, and by urgency within a
  * job.
  */
 public final class TaskDispatcher {
@@ -30,7 +30,7 @@ public final class TaskDispatcher {
     static final double FULL_DISK_FRACTION = 0.9;
 
     /** Is below the priority of every job. */
-    static final long NO_PRIORITY = Long.MIN_VALUE;
+    public static final long NO_PRIORITY = Long.MIN_VALUE;
 
     private static final int MAX_FULL_WORKER_SKIPS = 16;
 
@@ -61,33 +61,32 @@ public final class TaskDispatcher {
     }
 
     /**
-     * Leases tasks, but none to a worker that suits one of {@code waitingStages} with a higher
-     * priority. Returns the highest priority of a job with a task that could run and has no lease,
-     * or {@link #NO_PRIORITY}.
+     * Leases tasks of {@code jobs}, which have one priority, but none to a worker that suits one of
+     * {@code waitingStages} with a higher one. Returns whether a task that could run has no lease.
+     *
+     * @param isContended whether several jobs, of any priority, have runnable tasks
      */
-    public long dispatchTasks(List<JobRun> jobs, Set<StageRun> waitingStages) {
-        long backlogPriority = NO_PRIORITY;
+    public boolean dispatchTasks(
+            List<JobRun> jobs, Set<StageRun> waitingStages, boolean isContended) {
+        boolean hasBacklog = false;
         PriorityQueue<JobCursor> cursors =
                 new PriorityQueue<>(
-                        Comparator.<JobCursor>comparingLong(
-                                        cursor -> -(long) cursor.job.getPriority())
-                                .thenComparingInt(cursor -> cursor.job.load)
+                        Comparator.<JobCursor>comparingInt(cursor -> cursor.job.load)
                                 .thenComparingInt(cursor -> cursor.order));
         for (JobRun job : jobs) {
             if (!job.runnableStages.isEmpty()) {
                 cursors.add(new JobCursor(job, cursors.size()));
             }
         }
-        boolean isContended = cursors.size() > 1;
         leases.reserveWorkers(waitingStages);
         for (JobCursor cursor; (cursor = cursors.poll()) != null; ) {
             if (cursor.leaseNextTask(isContended)) {
                 cursors.add(cursor);
             } else {
                 if (cursor.stage != null && cursor.blockedStageCount < MAX_BLOCKED_STAGES) {
-                    backlogPriority = Math.max(backlogPriority, cursor.job.getPriority());
+                    hasBacklog = true;
                 }
-                if (backlogPriority != NO_PRIORITY && isFleetFull()) {
+                if (hasBacklog && isFleetFull()) {
                     break;
                 }
             }
@@ -97,7 +96,7 @@ public final class TaskDispatcher {
             jobs.forEach(this::leaseRebuildsBesideCommands);
         }
         jobs.forEach(this::leaseBlockedRebuilds);
-        return backlogPriority;
+        return hasBacklog;
     }
 
     private boolean isFleetFull() {

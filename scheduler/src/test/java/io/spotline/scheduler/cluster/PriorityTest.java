@@ -2,7 +2,9 @@ package io.spotline.scheduler.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PriorityTest {
     private static final long LOW_JOB_ID = 1;
@@ -97,5 +101,56 @@ class PriorityTest {
         cluster.advanceTime(300_000);
         cluster.advanceTime(50_000);
         assertThat(listLeases(LOW_JOB_ID)).hasSize(3);
+    }
+
+    /** Submits a job whose only task releases ten ranges of {@code rangeMicros} each. */
+    private static void submitDividedJob(ScriptedCluster cluster, long jobId, long rangeMicros) {
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        cluster.submitChain(jobId, 1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        cluster.addWorker(jobId, 1);
+        assertThat(cluster.leases).anyMatch(lease -> lease.task().getKey().getJobId() == jobId);
+        Lease head =
+                cluster.leases.stream()
+                        .filter(lease -> lease.task().getKey().getJobId() == jobId)
+                        .findFirst()
+                        .orElseThrow();
+        cluster.startTask(head);
+        AttemptSplit.Builder split =
+                AttemptSplit.newBuilder()
+                        .setAttemptId(head.task().getAttemptId())
+                        .setKey(head.task().getKey());
+        for (long first = 10; first <= 100; first += 10) {
+            split.addRangesBuilder()
+                    .setRange(
+                            Positions.createRange(first, first == 100 ? Positions.END : first + 10))
+                    .setEstimatedMicros(rangeMicros);
+        }
+        cluster.reportEvent(head.workerId(), WorkerEvent.newBuilder().setSplit(split));
+    }
+
+    @ParameterizedTest(name = "isHighJobDivided={0}")
+    @ValueSource(booleans = {false, true})
+    void leasesNoRangeOfALowerPriorityWhileAHigherOneWaits(boolean isHighJobDivided) {
+        ScriptedCluster dividedCluster = new ScriptedCluster();
+        submitDividedJob(dividedCluster, LOW_JOB_ID, 60_000_000);
+        dividedCluster.priority = 5;
+        if (isHighJobDivided) {
+            submitDividedJob(dividedCluster, HIGH_JOB_ID, 5_000_000);
+        } else {
+            dividedCluster.submitChain(
+                    HIGH_JOB_ID, 1, 10, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        }
+
+        dividedCluster.addWorker(3, 2);
+
+        assertThat(dividedCluster.leases)
+                .filteredOn(lease -> lease.workerId() == 3)
+                .map(lease -> lease.task().getKey().getJobId())
+                .containsOnly(HIGH_JOB_ID);
+        dividedCluster.addWorker(4, 16);
+        assertThat(dividedCluster.leases)
+                .filteredOn(lease -> lease.workerId() == 4)
+                .map(lease -> lease.task().getKey().getJobId())
+                .contains(LOW_JOB_ID);
     }
 }
