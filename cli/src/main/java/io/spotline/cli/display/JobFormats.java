@@ -42,10 +42,15 @@ public final class JobFormats {
         return report.getState() + (reason.isEmpty() ? "" : " (" + reason + ")");
     }
 
-    /** Returns a line with the forecast of an unfinished job, and one for each warning. */
+    /**
+     * Returns a line with the forecast unless the job is stalled or has ended, and one for each
+     * warning.
+     */
     public static String formatForecast(JobReport report) {
         StringBuilder text = new StringBuilder();
-        if (report.hasForecast() && !JobStates.isTerminal(report.getState())) {
+        if (report.hasForecast()
+                && !JobStates.isTerminal(report.getState())
+                && !report.getState().equals(JobStates.STALLED)) {
             Forecast forecast = report.getForecast();
             text.append(
                     String.format(

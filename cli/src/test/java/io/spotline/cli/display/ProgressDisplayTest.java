@@ -7,6 +7,8 @@ import io.spotline.protocol.message.StageReport;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressDisplayTest {
     private final StringWriter text = new StringWriter();
@@ -30,6 +32,18 @@ class ProgressDisplayTest {
         }
 
         assertThat(text.toString()).containsPattern("0 read +1/2").endsWith("\033[3F\033[J");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"running, true", "committing, true", "stalled, false", "completed, false"})
+    void printsTheForecastOnlyWhileTheJobMakesProgress(String state, boolean expectsForecast) {
+        JobReport.Builder report = createReport("read", 1).toBuilder().setState(state);
+        report.getForecastBuilder().setWallSeconds(60).setDeadlineWarning("deadline exceeded");
+
+        String forecastText = JobFormats.formatForecast(report.build());
+
+        assertThat(forecastText.contains("ending at")).isEqualTo(expectsForecast);
+        assertThat(forecastText).contains("warning: deadline exceeded");
     }
 
     private static JobReport createReport(String stageName, int finishedTaskCount) {
