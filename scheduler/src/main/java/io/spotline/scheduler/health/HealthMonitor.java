@@ -40,6 +40,9 @@ public final class HealthMonitor {
 
     private static final int MAX_DOUBLING_COUNT = 10;
 
+    /** After this time without a quarantine, the next one has the initial duration. */
+    private static final long DOUBLING_RESET_MICROS = 600_000_000;
+
     /** Workers notice the start and the end of a store outage within about this time. */
     private static final long STORE_QUARANTINE_DELAY_MICROS = 2_000_000;
 
@@ -76,6 +79,7 @@ public final class HealthMonitor {
     private long storeOutageMicros;
 
     private final LinkFailures links = new LinkFailures();
+    private final SlowLinks slowLinks = new SlowLinks();
     private final TrafficPeaks traffic = new TrafficPeaks();
     private final SpeedComparison speeds;
     private final Collection<JobRun> jobs;
@@ -83,6 +87,9 @@ public final class HealthMonitor {
     private final TimeLedger ledger;
     private final Outbox outbox;
     private boolean doesLeaderReachStore = true;
+
+    /** Whether so many workers have slow links that no quarantine would avoid them. */
+    private boolean isNetworkSlow;
 
     /** {@code jobs} is a view of the unfinished jobs. */
     public HealthMonitor(Collection<JobRun> jobs, Fleet fleet, TimeLedger ledger, Outbox outbox) {
@@ -115,7 +122,15 @@ public final class HealthMonitor {
                 && !(report.getIsSlow() && traffic.isServing(holder, outbox.getNowMicros()))
                 && !traffic.isOverloaded(holder, outbox.getNowMicros())
                 && !traffic.isOverloaded(reader, outbox.getNowMicros())) {
-            links.addReport(new Link(reader, holder), report, outbox.getNowMicros());
+            Link link = new Link(reader, holder);
+            if (report.getIsSlow()) {
+                slowLinks.addReport(link, outbox.getNowMicros());
+            }
+            if (report.getIsSlow() && isNetworkSlow) {
+                links.removeLink(link);
+            } else {
+                links.addReport(link, report, outbox.getNowMicros());
+            }
         }
     }
 
@@ -154,6 +169,7 @@ public final class HealthMonitor {
         verdictsByWorker.remove(worker);
         storeFaultMicrosByWorker.remove(worker);
         links.removeWorker(worker);
+        slowLinks.removeWorker(worker);
         speeds.removeWorker(worker);
         traffic.removeWorker(worker);
     }
@@ -203,6 +219,9 @@ public final class HealthMonitor {
 
     private void reviewLinks(Listener listener) {
         links.removeExpiredReports(outbox.getNowMicros());
+        slowLinks.removeExpiredReports(outbox.getNowMicros());
+        isNetworkSlow =
+                !slowLinks.isConfinedToWorkers(computeMaxDrainedCount(fleet.getWorkerCount()));
         for (Link link; (link = links.findLastingOutage()) != null; ) {
             WorkerState worker = links.chooseFaultyEnd(link);
             links.removeWorker(worker);
@@ -254,9 +273,13 @@ public final class HealthMonitor {
     /** Returns whether the jobs can go on well while {@code quarantinedCount} workers are idle. */
     private boolean canSpareWorkers(int quarantinedCount) {
         int activeCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
-        return quarantinedCount <= Math.max(1, MAX_DRAINED_FRACTION * activeCount)
+        return quarantinedCount <= computeMaxDrainedCount(activeCount)
                 && activeCount - quarantinedCount >= MIN_HEALTHY_COUNT
                 && jobs.stream().noneMatch(this::failsOnAllHealthyWorkers);
+    }
+
+    private static int computeMaxDrainedCount(int workerCount) {
+        return Math.max(1, (int) (MAX_DRAINED_FRACTION * workerCount));
     }
 
     private boolean failsOnAllHealthyWorkers(JobRun job) {
@@ -269,6 +292,10 @@ public final class HealthMonitor {
             WorkerState worker, WorkerHealth health, String reason, Listener listener) {
         long baseMicros =
                 health == WorkerHealth.SLOW ? MIN_SLOW_QUARANTINE_MICROS : QUARANTINE_MICROS;
+        if (worker.isHealthy()
+                && outbox.getNowMicros() - worker.quarantineEndMicros >= DOUBLING_RESET_MICROS) {
+            worker.quarantineCount = 0;
+        }
         verdictsByWorker.put(
                 worker, new Verdict(reason, computeEnd(baseMicros, worker.quarantineCount++)));
         announceQuarantine(worker, reason);
@@ -294,6 +321,7 @@ public final class HealthMonitor {
                                     || (worker.reachesStore && !fleet.hasWorkerWithStore());
             if (hasExpired || isNeeded) {
                 verdictsByWorker.remove(worker);
+                worker.quarantineEndMicros = outbox.getNowMicros();
                 links.removeFailures(worker);
                 announceEnd(worker);
                 changeHealth(worker, WorkerHealth.HEALTHY, listener);

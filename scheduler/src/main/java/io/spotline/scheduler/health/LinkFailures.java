@@ -79,6 +79,11 @@ final class LinkFailures {
                 .removeIf(period -> nowMicros - period.lastReportMicros() > FAILURE_EXPIRY_MICROS);
     }
 
+    void removeLink(Link link) {
+        outagesByLink.remove(link);
+        failuresByLink.remove(link);
+    }
+
     void removeWorker(WorkerState worker) {
         outagesByLink.keySet().removeIf(link -> link.includes(worker));
         removeFailures(worker);

@@ -121,6 +121,7 @@ public final class WorkerState {
     public final Set<Partition> unreachablePartitions = new LinkedHashSet<>();
 
     public int quarantineCount;
+    public long quarantineEndMicros;
 
     /** Checkpoint uploads that have failed since the last one that did not. */
     public int failedUploadCount;

@@ -19,7 +19,10 @@ import io.spotline.protocol.message.WorkerIncidentReport;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -216,6 +219,55 @@ class WorkerHealthTest {
             cluster.advanceTime(2_000_000);
             assertThat(listQuarantinedIds()).isEmpty();
         }
+    }
+
+    @Test
+    void resetsTheQuarantineDurationAfterAHealthyPeriod() {
+        for (int round = 0; round < 3; round++) {
+            LongStream.rangeClosed(2, 4).forEach(readerId -> reportLinkFailure(readerId, 1, true));
+            cluster.advanceTime(1_000_000);
+            assertThat(listQuarantinedIds()).containsExactly(1L);
+
+            cluster.advanceTime(31_000_000);
+
+            assertThat(listQuarantinedIds()).isEmpty();
+            cluster.advanceTime(3_600_000_000L);
+        }
+    }
+
+    /** Reports slow links for 20 s, and returns the workers that were quarantined meanwhile. */
+    private Set<Long> reportSlowLinks(BiPredicate<Long, Long> isSlowLink) {
+        Set<Long> quarantinedIds = new HashSet<>();
+        for (int second = 0; second < 20; second++) {
+            for (long readerId = 1; readerId <= WORKER_COUNT; readerId++) {
+                for (long holderId = 1; holderId <= WORKER_COUNT; holderId++) {
+                    if (readerId != holderId && isSlowLink.test(readerId, holderId)) {
+                        WorkerEvent.Builder event = WorkerEvent.newBuilder();
+                        event.getPeerUnreachableBuilder().setWorkerId(holderId).setIsSlow(true);
+                        cluster.reportEvent(readerId, event);
+                    }
+                }
+            }
+            cluster.advanceTime(1_000_000);
+            quarantinedIds.addAll(listQuarantinedIds());
+        }
+        return quarantinedIds;
+    }
+
+    @Test
+    void keepsAFleetWhoseLinksAreAllSlow() {
+        assertThat(reportSlowLinks((_, _) -> true)).isEmpty();
+    }
+
+    @Test
+    void quarantinesAWorkerThatIsSlowInBothDirections() {
+        assertThat(reportSlowLinks((readerId, holderId) -> readerId == 3 || holderId == 3))
+                .containsExactly(3L);
+    }
+
+    @Test
+    void quarantinesTwoWorkersWithSlowUplinks() {
+        assertThat(reportSlowLinks((_, holderId) -> holderId <= 2)).containsOnly(1L, 2L);
     }
 
     @Test
