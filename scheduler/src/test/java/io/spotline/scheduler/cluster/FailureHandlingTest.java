@@ -24,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailureHandlingTest {
     private static final long ARRIVAL_TIMEOUT_MICROS = 480_000_000;
@@ -175,9 +176,19 @@ class FailureHandlingTest {
 
     @Test
     void keepsSilentAttemptsWhileNoTaskWaits() {
-        startJob(2, 3);
+        assertSilentAttemptsContinue(3);
+    }
+
+    @Test
+    @ExpectedToFail("A silent command sends the same events as one that hangs")
+    void keepsSilentAttemptsWhileATaskWaits() {
+        assertSilentAttemptsContinue(6);
+    }
+
+    private void assertSilentAttemptsContinue(int taskCount) {
+        startJob(2, taskCount);
         cluster.finishTask(1);
-        List<Lease> silentLeases = List.copyOf(cluster.leases);
+        List<Lease> silentLeases = List.of(findFirstLease(1), findFirstLease(2));
         silentLeases.forEach(cluster::startTask);
 
         for (int second = 0; second < 50; second++) {
