@@ -195,7 +195,7 @@ final class SchedulerComponents {
                         classifier,
                         outbox);
         speculator = new Speculator(fleet, attempts, leases, classifier, health, outbox);
-        hangBreaker = new HangBreaker(fleet, attempts, classifier, outbox);
+        hangBreaker = new HangBreaker(attempts, classifier, outbox);
 
         workerEvents =
                 new WorkerEvents(

@@ -2,7 +2,6 @@ package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.Fleet;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import io.spotline.scheduler.state.StageRun;
@@ -18,16 +17,13 @@ import java.util.List;
 public final class HangBreaker {
     private static final long SCAN_INTERVAL_MICROS = 2_000_000;
 
-    private final Fleet fleet;
     private final Attempts attempts;
     private final AttemptClassifier classifier;
     private final Outbox outbox;
     private long nextScanMicros;
 
-    public HangBreaker(
-            Fleet fleet, Attempts attempts, AttemptClassifier classifier, Outbox outbox) {
+    public HangBreaker(Attempts attempts, AttemptClassifier classifier, Outbox outbox) {
         this.classifier = classifier;
-        this.fleet = fleet;
         this.attempts = attempts;
         this.outbox = outbox;
     }
