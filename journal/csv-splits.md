@@ -19,10 +19,11 @@ Only the last was built.
 
 At a line feed, the parser is either between rows or inside quotes. The reader parses the 16 KiB before its split from both states. A hypothesis
 fails at text after a closing quote, or at a row with a wrong column count. The true one fails only in an invalid file, and then an earlier split fails
-the job. So one survivor, or two that reach the same state, are exact, and nothing needs verifying. Otherwise the window grows twelvefold, up to the start of the file.
+the job. So one survivor, or two that reach the same state, are exact, and nothing needs verifying. Otherwise the window keeps or inverts the state,
+and the reader continues with the range before it: up to 128 KiB, and then in aligned blocks of at most half a split, within 256 KiB to 8 MiB.
 
-Text without quotes never refutes "inside", and it is the commonest case. After 128 KiB of valid rows, `QuoteSearch` looks back, up to the row limit of 64 MiB,
-for a quote that can have opened a value. The window grows further only if there is one. A file whose every row is valid under both hypotheses, such as `",\n",",\n"`, is read correctly in quadratic time.
+Text without an odd run of quotes keeps the state, and it is the commonest case, so a scan finds that without parsing. The search ends before 64 MiB of it, which no value can hold.
+Many splits need the same blocks, so their summaries are cached in the process. For S3 input, workers also share them as the names of empty objects, which one listing returns.
 
 FastCSV cannot start inside quotes or report byte offsets, and it creates a string for every field. `CsvRows` replaces it, and the tests compare
 the two on random valid and damaged files, so unfinished jobs of earlier releases keep their records.

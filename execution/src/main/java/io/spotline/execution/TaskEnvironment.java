@@ -36,6 +36,10 @@ public interface TaskEnvironment {
      */
     InputStream openSource(InputSplit split, long offset) throws IOException;
 
+    default InputAnnotations getInputAnnotations() {
+        return InputAnnotations.NONE;
+    }
+
     /** Returns the heap bytes that the task's buffers may use before they spill. */
     long getMemoryBudgetBytes();
 

@@ -135,13 +135,6 @@ record ObjectSplit(
                         .build());
     }
 
-    /**
-     * Returns the split of up to {@code byteCount} stored bytes that ends where this one starts.
-     */
-    ObjectSplit getPrecedingSplit(long byteCount) {
-        return getRange(Math.max(0, split.getStartOffset() - byteCount), split.getStartOffset());
-    }
-
     /** Returns the split between two stored offsets of the same object. */
     ObjectSplit getRange(long startOffset, long endOffset) {
         return withRange(

@@ -71,7 +71,8 @@ public final class SourceReader {
                 new ObjectSplit(
                         split,
                         firstObject,
-                        new TrackingOpener(environment::openSource),
+                        new TrackingOpener(
+                                environment::openSource, environment.getInputAnnotations()),
                         memoryBudgetBytes,
                         rejectHandler,
                         laterObjects,

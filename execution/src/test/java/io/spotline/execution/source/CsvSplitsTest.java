@@ -11,6 +11,7 @@ import io.spotline.api.CsvOptions;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputOptions;
+import io.spotline.execution.InputAnnotations;
 import io.spotline.execution.sink.LineFormat;
 import io.spotline.execution.sink.PartFileWriter;
 import io.spotline.protocol.message.InputSplit;
@@ -20,7 +21,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -28,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvSplitsTest {
     private record Pair(String a, String b) {}
@@ -91,6 +93,30 @@ class CsvSplitsTest {
         }
     }
 
+    /** Rows that are valid under both hypotheses alternate with long ranges without quotes. */
+    @Test
+    void readsSparseAmbiguousQuotes() throws IOException {
+        List<String> rowFormats =
+                List.of(
+                        "%s",
+                        "1,\",\"\n%s",
+                        "x,\"\n%s\"\n",
+                        "\",\n%s\",\",\n\"\n",
+                        "\"\n%s,\",x\n",
+                        "5\",6\n%s");
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            StringBuilder text = new StringBuilder("a,b\n");
+            while (text.length() < 2_000_000) {
+                String line = "1," + "2".repeat(1 << random.nextInt(3, 20)) + "\n";
+                String table =
+                        line.repeat(random.nextInt(1 << random.nextInt(10, 21)) / line.length());
+                text.append(rowFormats.get(random.nextInt(rowFormats.size())).formatted(table));
+            }
+            assertSplitsMatchFastCsv(text.toString(), random.nextInt(10_000, 300_000));
+        }
+    }
+
     @Test
     void splitsBgzfFile(@TempDir Path directory) throws IOException {
         String table =
@@ -125,7 +151,7 @@ class CsvSplitsTest {
     @ValueSource(strings = {"x,\"%s3,4\"\n", "\"%s\",x\n", "1,2\r\"\"\"%s\",x\n"})
     void splitsLateLongValueThatResemblesRows(String rowFormat) throws IOException {
         for (String line : List.of("1,2\n", "\"\",2\n")) {
-            String table = line.repeat(CsvBoundaries.MIN_SEARCH_START_BYTES);
+            String table = line.repeat(128 << 10);
             assertSplitsMatchFastCsv(
                     "a,b\n".repeat(20_000) + rowFormat.formatted(table) + table, 50_021);
         }
@@ -137,10 +163,10 @@ class CsvSplitsTest {
     void findsAnOpeningQuoteAtABlockBoundary(String rowFormat) throws IOException {
         String table = ("1," + "2".repeat(97) + "\n").repeat(6000);
         for (int shift = -3; shift <= 1; shift++) {
-            int paddingBytes = QuoteSearch.BLOCK_BYTES + shift - "a,b\n,".length();
+            int paddingBytes = QuoteSummaryCache.MAX_BLOCK_BYTES + shift - "a,b\n,".length();
             assertSplitsMatchFastCsv(
                     "a,b\n" + "x".repeat(paddingBytes) + rowFormat.formatted(table),
-                    QuoteSearch.BLOCK_BYTES + 400_000);
+                    QuoteSummaryCache.MAX_BLOCK_BYTES + 400_000);
         }
     }
 
@@ -153,27 +179,60 @@ class CsvSplitsTest {
         ObservedObject object = new ObservedObject(text);
 
         assertThat(object.readRecords(FORMAT, text.length() - 5000).size()).isEqualTo(rowCount + 1);
-        // The search ends at the row limit, before it reaches the second block.
-        assertThat(object.openedOffsets).doesNotContain((long) QuoteSearch.BLOCK_BYTES);
+        // The search ends at the row limit, before it reaches this block.
+        assertThat(object.openedOffsets).doesNotContain((long) QuoteSummaryCache.MAX_BLOCK_BYTES);
     }
 
-    @Test
-    @ExpectedToFail("Each split parses back to the last quote that can have opened a value")
-    void readsRowsWithoutQuotesABoundedNumberOfTimes() throws IOException {
-        String text = "a,b\n1,\"2,\"\n" + ("1," + "2".repeat(997) + "\n").repeat(20_000);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"1,2\n|1,%s\n", "1,\"2,\"\n|1,%s\n", "1,2\n|\"\",%s\n", "1,\",\"\n|1,%s\n"})
+    void readsRowsWithoutQuotesABoundedNumberOfTimes(String firstRowAndRowFormat)
+            throws IOException {
+        String[] rows = firstRowAndRowFormat.formatted("2".repeat(997)).split("\\|", 2);
+        String text = "a,b\n" + rows[0] + rows[1].repeat(20_000);
         ObservedObject object = new ObservedObject(text);
 
-        object.readRecords(FORMAT, 1 << 20);
-
+        assertThat(object.readRecords(FORMAT, 1 << 20).size()).isEqualTo(20_001);
         assertThat(object.readBytes).isLessThan(4L * text.length());
     }
 
-    private static final class ObservedObject extends InMemoryObject {
+    /** Each object has another ETag, so like two workers they share no cache of this process. */
+    @Test
+    void readsNoBlockThatAnotherWorkerHasSummarized() throws IOException {
+        String table = ("1," + "2".repeat(997) + "\n").repeat(10_000);
+        String text = "a,b\n" + table + "x,\"" + table + "\"\n" + table;
+        ObservedObject first = new ObservedObject(text);
+        ObservedObject second = new ObservedObject(text);
+        first.readRecords(FORMAT, 1 << 20);
+        second.annotationsByGroup.putAll(first.annotationsByGroup);
+
+        assertThat(second.readRecords(FORMAT, 1 << 20).equals(parseWithFastCsv(text).orElseThrow()))
+                .isTrue();
+        assertThat(second.readBytes).isLessThan(first.readBytes - text.length() / 2);
+    }
+
+    private static final class ObservedObject extends InMemoryObject implements InputAnnotations {
+        final Map<String, List<String>> annotationsByGroup = new HashMap<>();
         final List<Long> openedOffsets = new ArrayList<>();
         long readBytes;
 
         ObservedObject(String text) {
             super(text);
+        }
+
+        @Override
+        public InputAnnotations getInputAnnotations() {
+            return this;
+        }
+
+        @Override
+        public List<String> listAnnotations(InputSplit object, String group) {
+            return annotationsByGroup.getOrDefault(group, List.of());
+        }
+
+        @Override
+        public void addAnnotation(InputSplit object, String group, String annotation) {
+            annotationsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(annotation);
         }
 
         @Override
@@ -192,7 +251,7 @@ class CsvSplitsTest {
 
     @Test
     void splitsLongValueThatResemblesRows() throws IOException {
-        String table = "1,2\n".repeat(CsvBoundaries.MIN_SEARCH_START_BYTES);
+        String table = "1,2\n".repeat(128 << 10);
         assertSplitsMatchFastCsv("a,b\nx,\"" + table + "3,4\"\n", 50_021);
     }
 

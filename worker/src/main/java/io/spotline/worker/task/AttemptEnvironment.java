@@ -1,5 +1,6 @@
 package io.spotline.worker.task;
 
+import io.spotline.execution.InputAnnotations;
 import io.spotline.execution.OutputStore;
 import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.TaskEnvironment;
@@ -114,6 +115,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public InputStream openSource(InputSplit split, long offset) {
         return source.openSource(split, offset);
+    }
+
+    @Override
+    public InputAnnotations getInputAnnotations() {
+        return source.getAnnotations();
     }
 
     @Override

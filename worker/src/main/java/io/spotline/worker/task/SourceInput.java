@@ -2,6 +2,7 @@ package io.spotline.worker.task;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.spotline.execution.InputAnnotations;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.InputDigests;
 import io.spotline.storage.ObjectChangedException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceInput {
     // A reader starts slightly before its split, and finishes the record that crosses the end.
     private static final int MARGIN_BYTES = 16 << 10;
+    private static final int MARGIN_GROWTH_FACTOR = 16;
     private static final int COPY_BUFFER_BYTES = 64 << 10;
 
     private final StoreClient store;
@@ -78,6 +80,10 @@ final class SourceInput {
         return new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
     }
 
+    InputAnnotations getAnnotations() {
+        return new StoredAnnotations(store, checkpointUri);
+    }
+
     int getPrefetchCount() {
         return prefetches.size();
     }
@@ -126,7 +132,8 @@ final class SourceInput {
                 prefix = prefetch.content().asSlice(contentOffset);
             }
         }
-        SourceStream stream = new SourceStream(object, offset, prefix);
+        SourceStream stream =
+                new SourceStream(object, offset, Math.max(offset, split.getEndOffset()), prefix);
         streams.add(stream);
         return stream;
     }
@@ -164,16 +171,20 @@ final class SourceInput {
     /** Serves the prefetched prefix, and opens the object only if the task reads beyond it. */
     private final class SourceStream extends InputStream {
         private final long startOffset;
+        private final long splitEndOffset;
         private final MemorySegment prefix;
         private ObjectInfo object;
         private long prefixOffset;
         private long remainderBytes;
+        private long remainderEndOffset;
         private @Nullable InputStream remainder;
         private boolean isClosed;
 
-        SourceStream(ObjectInfo object, long startOffset, MemorySegment prefix) {
+        SourceStream(
+                ObjectInfo object, long startOffset, long splitEndOffset, MemorySegment prefix) {
             this.object = object;
             this.startOffset = startOffset;
+            this.splitEndOffset = splitEndOffset;
             this.prefix = prefix;
         }
 
@@ -216,11 +227,22 @@ final class SourceInput {
 
         private int readRemainder(ObjectStore objects, byte[] target, int offset, int length)
                 throws IOException {
+            long objectOffset = startOffset + prefix.byteSize() + remainderBytes;
             try {
+                if (remainder != null
+                        && objectOffset == remainderEndOffset
+                        && objectOffset < object.length()) {
+                    remainder.close();
+                    remainder = null;
+                }
                 if (remainder == null) {
-                    remainder =
-                            objects.openObject(
-                                    object, startOffset + prefix.byteSize() + remainderBytes);
+                    // The store sends megabytes of an unbounded range before the reader closes it.
+                    long marginBytes =
+                            Math.max(
+                                    MARGIN_BYTES,
+                                    (objectOffset - splitEndOffset) * MARGIN_GROWTH_FACTOR);
+                    remainderEndOffset = Math.min(object.length(), splitEndOffset + marginBytes);
+                    remainder = objects.openRange(object, objectOffset, remainderEndOffset);
                 }
                 int byteCount = remainder.read(target, offset, length);
                 remainderBytes += Math.max(byteCount, 0);
