@@ -21,26 +21,29 @@ public record InputDigests(ObjectStore store, String checkpointUri) {
     }
 
     /**
-     * Hashes the pinned version {@code input}, unless its digest is stored or {@code isNeeded}
+     * Hashes the pinned version {@code input}; empty if its digest is stored, or {@code isNeeded}
      * becomes false.
      */
-    public void storeDigest(ObjectInfo input, BooleanSupplier isNeeded) throws IOException {
+    public Optional<String> computeMissingDigest(ObjectInfo input, BooleanSupplier isNeeded)
+            throws IOException {
         if (store.findObject(getDigestUri(input)).isPresent()) {
-            return;
+            return Optional.empty();
         }
-        String digest;
         try (InputStream content = store.openObject(input, 0)) {
-            digest =
+            return Optional.of(
                     ContentDigests.computeXxh3(
                             content,
                             (_, _) -> {
                                 if (!isNeeded.getAsBoolean()) {
                                     throw new CancellationException();
                                 }
-                            });
+                            }));
         } catch (CancellationException _) {
-            return;
+            return Optional.empty();
         }
+    }
+
+    public void storeDigest(ObjectInfo input, String digest) throws IOException {
         store.putBytes(getDigestUri(input), digest.getBytes(UTF_8));
     }
 

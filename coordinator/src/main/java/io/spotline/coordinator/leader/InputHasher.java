@@ -2,15 +2,20 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.source.InputSplits;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.storage.InputDigests;
 import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -25,12 +30,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores the {@link InputDigests} of unfinished jobs on one thread, one file of each job in turn.
  */
-final class InputHasher {
+final class InputHasher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InputHasher.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    private final LeaderContext context;
+    private final ObjectStore store;
+    private final StoreLayout layout;
     private final LongPredicate isJobUnfinished;
     private final ScheduledExecutorService executor =
             new ScheduledThreadPoolExecutor(
@@ -38,16 +44,18 @@ final class InputHasher {
                     Thread.ofPlatform().daemon().name("input-hasher").factory(),
                     new ThreadPoolExecutor.DiscardPolicy());
 
-    private InputHasher(LeaderContext context, LongPredicate isJobUnfinished) {
-        this.context = context;
+    InputHasher(ObjectStore store, StoreLayout layout, LongPredicate isJobUnfinished) {
+        this.store = store;
+        this.layout = layout;
         this.isJobUnfinished = isJobUnfinished;
     }
 
     /** Runs until the thread is interrupted. */
     static void runHashing(MetadataState state, LeaderContext context) throws InterruptedException {
-        InputHasher hasher = new InputHasher(context, state::isJobUnfinished);
+
         Set<Long> startedJobIds = new HashSet<>();
-        try {
+        try (var hasher =
+                new InputHasher(context.store(), context.layout(), state::isJobUnfinished)) {
             while (true) {
                 startedJobIds.removeIf(jobId -> !state.isJobUnfinished(jobId));
                 for (JobMetadata job : state.getJobs()) {
@@ -55,15 +63,18 @@ final class InputHasher {
                         StageGraph graph = job.getSubmission().getJobSubmitted().getGraph();
                         hasher.executor.execute(
                                 () ->
-                                        hasher.hashNextInput(
+                                        hasher.hashInputs(
                                                 job.getJobId(), listInputsWithoutDigest(graph)));
                     }
                 }
                 Thread.sleep(POLL_INTERVAL);
             }
-        } finally {
-            hasher.executor.shutdownNow();
         }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
     }
 
     private static Queue<ObjectInfo> listInputsWithoutDigest(StageGraph graph) {
@@ -76,16 +87,30 @@ final class InputHasher {
                 .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
-    private void hashNextInput(long jobId, Queue<ObjectInfo> inputs) {
+    /** Hashes the first of {@code inputs}, and schedules the others. */
+    void hashInputs(long jobId, Queue<ObjectInfo> inputs) {
+        hashNextInput(jobId, inputs, new HashMap<>());
+    }
+
+    /** {@code unstoredDigests} keeps each result until the store has accepted it. */
+    private void hashNextInput(
+            long jobId, Queue<ObjectInfo> inputs, Map<ObjectInfo, String> unstoredDigests) {
         ObjectInfo input = inputs.poll();
         if (input == null || !isJobUnfinished.test(jobId)) {
             return;
         }
         Duration delay = Duration.ZERO;
         try {
-            new InputDigests(context.store(), context.layout().getCheckpointUri(jobId))
-                    .storeDigest(input, () -> isJobUnfinished.test(jobId));
-        } catch (StoreUnavailableException _) {
+            InputDigests digests = new InputDigests(store, layout.getCheckpointUri(jobId));
+            if (!unstoredDigests.containsKey(input)) {
+                digests.computeMissingDigest(input, () -> isJobUnfinished.test(jobId))
+                        .ifPresent(digest -> unstoredDigests.put(input, digest));
+            }
+            if (unstoredDigests.containsKey(input)) {
+                digests.storeDigest(input, unstoredDigests.get(input));
+                unstoredDigests.remove(input);
+            }
+        } catch (StoreUnavailableException | StoreAccessDeniedException _) {
             inputs.add(input);
             delay = RETRY_DELAY;
         } catch (IOException e) {
@@ -94,7 +119,7 @@ final class InputHasher {
         }
         var _ =
                 executor.schedule(
-                        () -> hashNextInput(jobId, inputs),
+                        () -> hashNextInput(jobId, inputs, unstoredDigests),
                         delay.toMillis(),
                         TimeUnit.MILLISECONDS);
     }
