@@ -154,6 +154,19 @@ class ExactRecordsTest {
         assertThat(readNames(new SamFormat())).hasSize(3);
     }
 
+    @Test
+    void ignoresLeadingZerosOfALengthInMergedHeaders() {
+        SamHeader samHeader = SamHeader.parseHeader(CONTIG);
+        SamHeader paddedSamHeader = SamHeader.parseHeader(CONTIG.replace("LN:", "LN:0"));
+        VcfHeader vcfHeader = VcfHeader.parseHeader("##contig=<ID=c,length=9>");
+        VcfHeader paddedVcfHeader = VcfHeader.parseHeader("##contig=<ID=c,length=09>");
+
+        assertThat(SamHeader.mergeHeaders(List.of(samHeader, paddedSamHeader)).getLines())
+                .isEqualTo(samHeader.getLines());
+        assertThat(VcfHeader.mergeHeaders(List.of(vcfHeader, paddedVcfHeader)).getLines())
+                .isEqualTo(vcfHeader.getLines());
+    }
+
     private List<String> readNames(SamFormat format) throws Exception {
         return readRecords(
                 pipeline ->

@@ -25,9 +25,7 @@ final class HeaderDefinitions {
     /** A name to which records refer, such as {@code contig chr1}, and its meaning. */
     record Definition(String name, String value) {
         static Definition describeContig(String contig, String length) {
-            return new Definition(
-                    "contig " + contig,
-                    "length " + LENGTH_PADDING.matcher(length).replaceFirst(""));
+            return new Definition("contig " + contig, "length " + removePadding(length));
         }
     }
 
@@ -81,6 +79,15 @@ final class HeaderDefinitions {
                                                         definition.name(),
                                                         definition.value(),
                                                         /* isInLaterHeader= */ false)));
+    }
+
+    /** Compares two values of a header field, regardless of case and of a number's padding. */
+    static boolean areValuesEqual(String first, String second) {
+        return removePadding(first).equalsIgnoreCase(removePadding(second));
+    }
+
+    private static String removePadding(String value) {
+        return LENGTH_PADDING.matcher(value).replaceFirst("");
     }
 
     void markRecord() {

@@ -143,7 +143,7 @@ final class SamHeaderMerger {
                                 ? merged.withValue(tagAndValue[0], tagAndValue[1])
                                 : merged;
             } else if (field.matches("(LN|M5):.*")
-                    && !knownValue.equalsIgnoreCase(tagAndValue[1])) {
+                    && !HeaderDefinitions.areValuesEqual(knownValue, tagAndValue[1])) {
                 throw new MalformedRecordException(
                         "contig %s has %s in %s, but %s:%s in %s, so the files refer to different assemblies"
                                 .formatted(

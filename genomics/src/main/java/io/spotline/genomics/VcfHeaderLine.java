@@ -68,7 +68,9 @@ record VcfHeaderLine(String text, String key, Map<String, String> fields) {
         for (String name : List.of("Number", "Type", "length", "md5")) {
             String value = fields.get(name);
             String otherValue = other.fields.get(name);
-            if (value != null && otherValue != null && !value.equalsIgnoreCase(otherValue)) {
+            if (value != null
+                    && otherValue != null
+                    && !HeaderDefinitions.areValuesEqual(value, otherValue)) {
                 throw new MalformedRecordException(
                         "%s has %s=%s, but %s=%s in an earlier line or file"
                                 .formatted(getIdentity(), name, otherValue, name, value));
