@@ -4,6 +4,7 @@ import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.ProgramVersions;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.CommitDecided;
@@ -168,19 +169,19 @@ public final class JobProgress {
     void failStaleReuse(StageRun stage, String evidence) {
         String sourceId =
                 Identifiers.formatId(stage.job.submission.getResumption().getSourceJobId());
+        String releaseName = stage.job.submission.getGraph().getCapturedState().getReleaseName();
+        int sourceStageIndex = stage.job.reuse.getStage(stage.index).getSourceStageIndex();
+        String remedy =
+                releaseName.equals(Releases.CURRENT.getName())
+                        ? "Resume job %s again, and add --rerun %d"
+                                .formatted(sourceId, sourceStageIndex)
+                        : "Another release has planned job %s, so submit the job without --resume"
+                                .formatted(sourceId);
         failJob(
                 stage.job,
                 Failure.newBuilder()
                         .setMessage(
-                                "%s cannot be reused: %s. Resume job %s again, and add --rerun %d"
-                                        .formatted(
-                                                stage,
-                                                evidence,
-                                                sourceId,
-                                                stage.job
-                                                        .reuse
-                                                        .getStage(stage.index)
-                                                        .getSourceStageIndex()))
+                                "%s cannot be reused: %s. %s".formatted(stage, evidence, remedy))
                         .setStageName(stage.plan.getName())
                         .setIsStaleReuse(true)
                         .build());

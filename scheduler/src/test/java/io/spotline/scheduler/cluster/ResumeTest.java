@@ -4,6 +4,7 @@ import static io.spotline.scheduler.cluster.ScriptedCluster.GRACE_MICROS;
 import static io.spotline.scheduler.cluster.ScriptedCluster.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
@@ -21,6 +22,8 @@ import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source of three tasks is reused, or is saved after its job's end. */
 class ResumeTest {
@@ -46,6 +49,19 @@ class ResumeTest {
         assertThat(cluster.isCommitDecided()).isTrue();
         assertThat(cluster.createReport().getComputeSeconds())
                 .isLessThan(cluster.createReport().getReusedComputeSeconds());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void advisesARerunOnlyForAJobOfThisRelease(boolean isUpgraded) {
+        startResumedJob(isUpgraded ? "0.3.0" : Releases.CURRENT.getName());
+        reportFiles(1, JOB_ID, 0, 1, 2);
+        reportFiles(2, JOB_ID);
+
+        cluster.finishTask(listSourceLeases().getFirst(), FIRST_DIGEST + 50);
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .endsWith(isUpgraded ? "without --resume" : "add --rerun 0");
     }
 
     @Test
@@ -156,6 +172,10 @@ class ResumeTest {
     }
 
     private void startResumedJob() {
+        startResumedJob(Releases.CURRENT.getName());
+    }
+
+    private void startResumedJob(String releaseName) {
         cluster.addWorker(1, 4);
         cluster.addWorker(2, 4);
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
@@ -171,6 +191,7 @@ class ResumeTest {
                 .addStagesBuilder()
                 .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
                 .addInputsBuilder();
+        submission.getGraphBuilder().getCapturedStateBuilder().setReleaseName(releaseName);
         submission
                 .getResumptionBuilder()
                 .setSourceJobId(SOURCE_JOB_ID)
