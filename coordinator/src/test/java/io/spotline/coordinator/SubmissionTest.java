@@ -183,6 +183,33 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @Test
+    void followerAnswersAClientThatSendsAnOversizedJarBeforeItReads() throws Exception {
+        try (TestGroup members =
+                new TestGroup(Files.createDirectory(directory.resolve("three")), 3)) {
+            members.startAllMembers();
+            int port = members.addresses.get((members.findLeaderIndex() + 1) % 3).port();
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                byte[] chunk = new byte[1 << 20];
+                int chunkCount = 560;
+                String head =
+                        "PUT /v1/jars/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                                .formatted(
+                                        "a".repeat(64),
+                                        members.credentials.getApiToken(),
+                                        chunkCount * chunk.length);
+                socket.setSoTimeout(60_000);
+                socket.getOutputStream().write(head.getBytes(UTF_8));
+                for (int index = 0; index < chunkCount; index++) {
+                    socket.getOutputStream().write(chunk);
+                }
+
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .startsWith("HTTP/1.1 413");
+            }
+        }
+    }
+
+    @Test
     void asksForARetryWhileItsDiskFails() throws Exception {
         SubmitRequest.Builder request = group.createRequest("output");
         group.stopMember(0);

@@ -36,6 +36,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
@@ -301,10 +302,9 @@ final class ApiRoutes {
     }
 
     private Message storeJar(ApiRequest request) throws IOException, InterruptedException {
-        jars.storeJar(
-                getLeader().getJarGeneration(),
-                request.getPathParameter("jar_sha256"),
-                request.openBody(SizeLimits.MAX_JAR_BYTES));
+        // A follower also refuses an oversized jar, so that the client does not send it twice.
+        InputStream body = request.openBody(SizeLimits.MAX_JAR_BYTES);
+        jars.storeJar(getLeader().getJarGeneration(), request.getPathParameter("jar_sha256"), body);
         return Empty.getDefaultInstance();
     }
 

@@ -176,7 +176,7 @@ public final class RestServer implements AutoCloseable {
                 code.getHttpStatus(),
                 Route.JSON_MEDIA_TYPE,
                 ApiRoutes.encodeJson(error.build()));
-        if (code == ErrorCode.LIMIT_EXCEEDED) {
+        if (code != ErrorCode.UNAUTHORIZED && !exchange.getRequestMethod().equals("HEAD")) {
             // The reply comes first, so that a client that reads while it sends can stop early.
             discardBody(exchange.getRequestBody(), MAX_OVERSIZED_BODY_BYTES);
         }
