@@ -6,7 +6,10 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -34,6 +37,9 @@ final class S3ConditionalWriter {
     private final S3Uploader uploader;
     private final S3Deleter deleter;
 
+    /** The code and message with which the store has refused the latest guarded PUT. */
+    private final Map<String, String> refusalsByUri = new ConcurrentHashMap<>();
+
     S3ConditionalWriter(
             S3Client client, S3Requests requests, S3Uploader uploader, S3Deleter deleter) {
         this.client = client;
@@ -52,9 +58,13 @@ final class S3ConditionalWriter {
                 probePut(uri, content);
             }
             guard.beginAttempt();
+            refusalsByUri.remove(uri);
             try {
                 return sendConditionalPut(uri, content, /* stopsAtRefusal= */ true);
             } catch (RefusedPutException e) {
+                if (e.refusal instanceof S3Exception reply) {
+                    refusalsByUri.put(uri, describeError(reply));
+                }
                 guard.recordRefusal();
                 if (attemptCount == MAX_REFUSAL_COUNT) {
                     throw requests.translateFailure(uri, e.refusal);
@@ -83,12 +93,29 @@ final class S3ConditionalWriter {
                     try {
                         client.putObject(request, body.createRequestBody(progress));
                     } catch (S3Exception e) {
-                        if (e.statusCode() != 400 && e.statusCode() != 412) {
+                        if (!isProbeAdmitted(uri, e)) {
                             throw e;
                         }
                     }
                     return true;
                 });
+    }
+
+    /**
+     * Stores differ in their error code for the probe's Content-MD5, so status 400 is a refusal
+     * only if it concerns the credentials or repeats the error of the PUT itself.
+     */
+    private boolean isProbeAdmitted(String uri, S3Exception reply) {
+        return reply.statusCode() == 412
+                || S3Requests.getErrorCode(reply).equals("BadDigest")
+                || (reply.statusCode() == 400
+                        && !S3Requests.TOKEN_ERROR_CODES.contains(S3Requests.getErrorCode(reply))
+                        && !describeError(reply).equals(refusalsByUri.get(uri)));
+    }
+
+    private static String describeError(S3Exception reply) {
+        AwsErrorDetails details = reply.awsErrorDetails();
+        return details == null ? "" : details.errorCode() + ": " + details.errorMessage();
     }
 
     /** A gateway's status 503, which has no S3 error code, can follow an applied request. */

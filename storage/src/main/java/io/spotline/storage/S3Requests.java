@@ -32,7 +32,7 @@ final class S3Requests {
     // Long enough for a credentials endpoint to restart, or for a provider to refresh a token.
     private static final Duration CREDENTIALS_RETRY_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration REFUSAL_RETRY_TIMEOUT = Duration.ofMillis(500);
-    private static final Set<String> TOKEN_ERROR_CODES =
+    static final Set<String> TOKEN_ERROR_CODES =
             Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
     private static final Set<String> TRANSIENT_ERROR_CODES =
             Set.of(

@@ -28,6 +28,8 @@ public record FaultRule(
         SLOW_DOWN,
         /** Replies 409 ConditionalRequestConflict without applying the request. */
         CONFLICT,
+        /** Replies 400 InvalidRequest without applying the request. */
+        INVALID_REQUEST,
         /** Applies the request, then closes the connection without a reply. */
         DROP_REPLY,
         /** Closes the connection after half of an object's requested bytes. */

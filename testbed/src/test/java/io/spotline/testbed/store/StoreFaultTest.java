@@ -85,6 +85,26 @@ class StoreFaultTest extends StoreServerFixture {
     }
 
     @Test
+    void startsNoAttemptWhileTheStoreRefusesTheManifestWithStatus400() throws Exception {
+        OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
+        RecordingGuard guard = new RecordingGuard();
+        OutputPublisher publisher = new OutputPublisher(store);
+        faults.addRule(
+                createRule("PUT", "_manifest", Action.INVALID_REQUEST)
+                        .withCount(Integer.MAX_VALUE));
+
+        for (int index = 0; index < 2; index++) {
+            assertThatThrownBy(() -> publisher.publishOutput(commit, "", guard))
+                    .hasMessageContaining("injected fault");
+        }
+        assertThat(guard.events).containsExactly("attempt", "refusal");
+
+        faults.clearRules();
+        publisher.publishOutput(commit, "", guard);
+        assertThat(publisher.holdsOutput(commit)).isTrue();
+    }
+
+    @Test
     void reportsNoRefusalIfAPublicationFailsAfterALostReply() throws Exception {
         OutputCommit commit = writeAttempts(store, "s3://data/out", 1);
         RecordingGuard guard = new RecordingGuard();
