@@ -83,6 +83,9 @@ final class DecisionWriter implements RecordFeed.DecisionFlusher {
                         requestNanos, replyNanos, retryRequest(() -> log.readWriteTime(lastEntry)));
         if (last.entry().hasLeaderClockOffset()) {
             ClusterClock clusterClock = context.clusterClock();
+            if (start.hasRestoredState()) {
+                clusterClock.discardLatestEntry();
+            }
             clusterClock.correctOffset(
                     reading.measureOffset(clusterClock::estimateLeaderMicros),
                     last.entry().getLeaderClockOffset(),

@@ -39,7 +39,12 @@ public final class ClusterClock {
     private final InstantSource systemClock;
     private final LongSupplier monotonicClock;
     private final Path offsetFile;
+    private final Path originFile;
     private long savedOffsetMicros;
+    private long savedEntryOriginMicros;
+
+    /** The origin of the latest new entry. The monotonic clock continues until a reboot. */
+    private volatile long entryOriginMicros;
 
     /** The estimate minus the monotonic clock. */
     private long originMicros;
@@ -63,24 +68,31 @@ public final class ClusterClock {
         this.systemClock = systemClock;
         this.monotonicClock = monotonicClock;
         offsetFile = dataDirectory.getClockOffsetFile();
-        try {
-            if (Files.exists(offsetFile)) {
-                savedOffsetMicros =
-                        StoredFormat.decodeMessage(
-                                        Files.readAllBytes(offsetFile),
-                                        Int64Value.parser(),
-                                        offsetFile)
-                                .getValue();
-            }
-        } catch (UnusableStateException e) {
-            LOG.warn("assuming that the system clock equals the leader's: {}", e.getMessage());
-        }
+        originFile = dataDirectory.getClockOriginFile();
+        savedOffsetMicros = readMicros(offsetFile);
+        savedEntryOriginMicros = readMicros(originFile);
+        entryOriginMicros = savedEntryOriginMicros;
         originMicros = getSystemMicros() + savedOffsetMicros - getMonotonicMicros();
+    }
+
+    /** Returns 0 if {@code file} is absent or corrupt. */
+    private static long readMicros(Path file) throws IOException {
+        try {
+            return Files.exists(file)
+                    ? StoredFormat.decodeMessage(
+                                    Files.readAllBytes(file), Int64Value.parser(), file)
+                            .getValue()
+                    : 0;
+        } catch (UnusableStateException e) {
+            LOG.warn("ignoring the stored clock difference: {}", e.getMessage());
+            return 0;
+        }
     }
 
     /** Records an entry that has arrived from a leader while this process ran. */
     synchronized void recordNewEntry(long timeMicros) {
         Entry entry = new Entry(timeMicros, timeMicros - getMonotonicMicros());
+        entryOriginMicros = entry.originMicros();
         originMicros = Math.max(originMicros, entry.originMicros());
         if (Math.abs(entry.originMicros() - referenceEntry.originMicros())
                 > MAX_DELAY_VARIATION_MICROS) {
@@ -103,17 +115,26 @@ public final class ClusterClock {
      * offset from the store's clock becomes the previous leader's {@code expected} one.
      *
      * <p>The store's clock can step too, so {@code mayAdvance} is true only in a recovered group,
-     * whose members may never have seen the previous leader's clock.
+     * whose members may never have seen the previous leader's clock. Nor does the estimate move
+     * back if the monotonic clock confirms it.
      */
     public synchronized void correctOffset(
             ClockOffset actual, ClockOffset expected, boolean mayAdvance) {
         long leadMicros = actual.getMinMicros() - expected.getMaxMicros();
         long lagMicros = expected.getMinMicros() - actual.getMaxMicros();
-        if (leadMicros > STORE_RESOLUTION_MICROS && !isCalibrated) {
+        boolean isConfirmed =
+                isCalibrated
+                        || Math.abs(originMicros - entryOriginMicros) <= OFFSET_TOLERANCE_MICROS;
+        if (leadMicros > STORE_RESOLUTION_MICROS && !isConfirmed) {
             originMicros -= leadMicros;
         } else if (lagMicros > STORE_RESOLUTION_MICROS && mayAdvance) {
             originMicros = Math.max(originMicros, replayedOriginMicros) + lagMicros;
         }
+    }
+
+    /** Call it if the decision log is ahead of this member, whose latest entry is then outdated. */
+    public void discardLatestEntry() {
+        entryOriginMicros = 0;
     }
 
     public synchronized long estimateLeaderMicros() {
@@ -124,12 +145,17 @@ public final class ClusterClock {
         return ChronoUnit.MICROS.between(Instant.EPOCH, systemClock.instant());
     }
 
-    /** Stores the system clock's offset if it has changed. Calls must not overlap. */
+    /** Stores the offsets of both clocks if they have changed. Calls must not overlap. */
     void saveOffset() throws IOException {
         long offsetMicros = estimateLeaderMicros() - getSystemMicros();
         if (Math.abs(offsetMicros - savedOffsetMicros) > OFFSET_TOLERANCE_MICROS) {
             DurableFiles.writeMessage(offsetFile, Int64Value.of(offsetMicros));
             savedOffsetMicros = offsetMicros;
+        }
+        long newOriginMicros = entryOriginMicros;
+        if (Math.abs(newOriginMicros - savedEntryOriginMicros) > OFFSET_TOLERANCE_MICROS / 2) {
+            DurableFiles.writeMessage(originFile, Int64Value.of(newOriginMicros));
+            savedEntryOriginMicros = newOriginMicros;
         }
     }
 

@@ -9,6 +9,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -26,7 +27,11 @@ public final class DataDirectory implements AutoCloseable {
     private final FileChannel lockChannel;
 
     public DataDirectory(Path directory) throws IOException {
-        this.directory = Files.createDirectories(directory).toAbsolutePath();
+        // An existing directory can belong to another user, as the root of a volume does.
+        if (!Files.isDirectory(directory)) {
+            createPrivateDirectory(directory);
+        }
+        this.directory = directory.toAbsolutePath();
         identityFile = this.directory.resolve("identity");
         if (Stream.of("identity", "lock").map(directory::resolve).noneMatch(Files::exists)
                 && Stream.of(RAFT_NAME, TEMPORARY_NAME)
@@ -59,11 +64,25 @@ public final class DataDirectory implements AutoCloseable {
     public Path createTemporaryDirectory() throws IOException {
         Path temporaryDirectory = directory.resolve(TEMPORARY_NAME);
         FileUtils.deleteFully(temporaryDirectory);
-        return Files.createDirectory(temporaryDirectory);
+        return createPrivateDirectory(temporaryDirectory);
     }
 
     Path getClockOffsetFile() {
         return directory.resolve("clock-offset");
+    }
+
+    Path getClockOriginFile() {
+        return directory.resolve("clock-origin");
+    }
+
+    /** Also restricts the existing directory of an earlier release. */
+    Path createRaftDirectory() throws IOException {
+        return createPrivateDirectory(getRaftDirectory());
+    }
+
+    private static Path createPrivateDirectory(Path path) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
     }
 
     Path getRaftDirectory() {

@@ -104,6 +104,7 @@ public final class MemberSupervisor {
                 runStep(this::repairMember);
                 runStep(clock::saveOffset);
             } while (!stopSignal.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+            runStep(clock::saveOffset);
         } finally {
             stopMember();
         }

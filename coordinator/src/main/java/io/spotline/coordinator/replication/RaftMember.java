@@ -73,7 +73,7 @@ public final class RaftMember implements AutoCloseable {
                 new ConfigurationCopy(dataDirectory.getLogDirectory(identity));
         configurationCopy.restoreRatisFile();
         stateMachine = new MetadataStateMachine(configurationCopy, clock, roleListener);
-        Path storageDirectory = dataDirectory.getRaftDirectory();
+        Path storageDirectory = dataDirectory.createRaftDirectory();
         RaftGroup group = GroupRegistry.createRaftGroup(identity);
         server =
                 RaftServer.newBuilder()
