@@ -28,5 +28,11 @@ An independent tester (a model) of that fix stepped only the store's clock, and 
 
 - **Forward, then a recovery (fixed):** Retained data expired at once. While data is retained, the clock now advances only if it is behind a logged record.
   A clock that is behind by less can lower a wall time after a store outage. Test: `ClockSkewTest.keepsRetainedDataAfterRecoveryWithAStoreClockThatIsAhead`.
-- **Backward, then a restart (open):** Wall time omits the downtime, up to the step. A second tester (a model) then corrected the store's clock and recovered the group, which expired retained data that much earlier. With two clocks, either can be the wrong one. The fix above stays, because trusting the
+- **Backward, then a restart (fixed):** Wall time omitted the downtime, up to the step. A member now stores the leader's time relative to the monotonic clock, which continues until a reboot.
+  If that agrees with the system clock, the store's clock is ignored. Test: `ClockSkewTest.countsDowntimeAfterABackwardStepOfTheStoreClock`.
+- **Backward and forward again, then a recovery (fixed):** A second tester (a model) found that the cluster's clock regained the omitted downtime, which expired retained data that much earlier.
+  A job's end now also records the system clock. Data expires only once that clock, or the length of the current tenure, confirms the retention.
+  Cost: after a takeover, data can expire later by the difference between two system clocks, at most by its retention. Test: `ClockSkewTest.keepsRetainedDataAfterTheStoreClockStepsBackAndReturns`.
+- **No fix possible:** After a reboot or a recovery, only the two wall clocks remain. A downtime of D with a store step of -S gives the same readings as a downtime of D - S with a coordinator step of +S.
+  The leader assumes the shorter downtime, so wall times can be lower by up to S.
   coordinator's clock expires data. Measuring the offset throughout a tenure would narrow the case; that was not tried. Test: `ClockSkewTest.countsDowntimeAfterABackwardStepOfTheStoreClock`.

@@ -4,7 +4,7 @@
 - **Cause:** The check of an earlier output compared only lengths.
 - **Fix:** The commit decision verifies the checksums of the earlier output, and fails the job on a mismatch.
 - **Cost:** A repeated job reads its earlier output once.
-- **Open:** The check before a failure or cancellation still compares only lengths. It has a timeout of 5 s, so reading the files would cancel or fail jobs whose large output is intact. No other fix was tried.
-- **Test:** `BackupRestoreTest.repeatedJobFailsIfItsOutputHasAWrongChecksum`; `restoredJobIsCancelledIfItsOutputHasAWrongChecksum` is expected to fail.
+- **Second fix:** The check before a failure or cancellation verifies the checksums too. It has no timeout once the job's manifest is found, and the job is stalled meanwhile.
+- **Test:** `BackupRestoreTest.repeatedJobFailsIfItsOutputHasAWrongChecksum`, `restoredJobIsCancelledIfItsOutputHasAWrongChecksum`
 
 Found by an independent tester (a model) of restores.

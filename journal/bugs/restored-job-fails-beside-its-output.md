@@ -5,7 +5,7 @@
 - **Fix:** A new leader and the commit both record `output_found`. The cleanup of such a job follows the manifest. Before each failure or cancellation, the leader looks for the complete output, and completes the job if it is there. A first fix looked only at the takeover, and missed a drill that published later. An independent tester (a model) of restores found that it also missed an output that was put back later.
 - **Not chosen:** Completing the job at the takeover. Its counters are not in the output, so every restored job would lose them.
 - **Cost:** A takeover looks up one manifest per unfinished job. A failure or cancellation waits up to 5 s for its own lookup.
-- **Limit:** If the output is unreachable for those 5 s, the job still fails or is cancelled, and its output stays. An unbounded wait would make such a job uncancellable. `publishedJobIsNotCancelledWhileItsManifestIsUnreachable` is expected to fail.
+- **Later fix:** [An unreachable output](restored-job-ends-while-output-is-unreachable.md).
 - **Test:** `BackupRestoreTest.publishedJobIsNotCancelledAfterARestore`, `jobIsNotCancelledAfterADrillHasPublished`, `jobDoesNotFailAfterADrillHasPublished`, `ObjectStoreContract.cleanupOfARepeatedJobDeletesOnlyItsNewAttempts`
 
 Found by an independent tester (a model) of the operator tools. Fixed.

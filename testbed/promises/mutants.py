@@ -122,8 +122,8 @@ MUTANTS = {
     ),
     "cancellations": Mutant(
         "LeaderService",
-        "report.setState(JobStates.CANCELLED).clearStallReason();",
-        "if (!report.getState().equals(JobStates.STALLED)) return report.build(); report.setState(JobStates.CANCELLED);",
+        "OutputFinder finder =",
+        "JobReport report = reporter.createReport(job); if (!report.getState().equals(JobStates.STALLED)) return report; OutputFinder finder =",
         "coordinator_pause",
     ),
     "final_states": Mutant(

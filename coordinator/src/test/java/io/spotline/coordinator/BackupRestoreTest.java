@@ -12,10 +12,12 @@ import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.OutputMarker;
 import io.spotline.storage.StorageUris;
+import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored backup continues a decision log that another cluster has already continued. */
 class BackupRestoreTest extends SingleMemberFixture {
@@ -147,7 +148,6 @@ class BackupRestoreTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("The check before a failure or cancellation compares only lengths")
     void restoredJobIsCancelledIfItsOutputHasAWrongChecksum() throws Exception {
         String jobId = restorePublishedJob();
         corruptPublishedPart();
@@ -294,7 +294,6 @@ class BackupRestoreTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("A job must be cancellable while its output is unreachable")
     void publishedJobIsNotCancelledWhileItsManifestIsUnreachable() throws Exception {
         String jobId = group.submitJob("output");
         createBackup();
@@ -309,6 +308,115 @@ class BackupRestoreTest extends SingleMemberFixture {
         group.cancelJob(jobId);
 
         assertThat(group.getJob(jobId).getState()).isNotEqualTo("cancelled");
+        assertThat(group.getJob(jobId).getStallReason()).contains("an earlier execution");
+        group.store.lookupListener = _ -> {};
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failureOfARestoredJobWaitsWhileItsManifestIsDenied(boolean isPublished) throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getGraphBuilder()
+                .getRejectsOutputBuilder()
+                .setOutputName("rejects")
+                .setMaxRecordCount(1);
+        String jobId = group.submitJob(request);
+        createBackup();
+        if (isPublished) {
+            completeJob(jobId);
+        }
+        denyLookups(OutputLayout.MANIFEST_NAME);
+        restoreBackup();
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            // Two rejected records exceed maxRecordCount=1.
+            worker.completeTasks(
+                    2, part -> part.getSideOutputBuilder().addRejectedRecordsBuilder());
+            waitUntil(
+                    "the job stalls",
+                    () -> group.getJob(jobId).getStallReason().contains("an earlier execution"));
+        }
+        group.store.lookupListener = _ -> {};
+
+        assertThat(group.waitForJobEnd(jobId).getState())
+                .isEqualTo(isPublished ? "completed" : "failed");
+    }
+
+    @Test
+    void publishedJobIsNotCancelledWhileItsVolumeIsUnmounted() throws Exception {
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        String jobId = group.submitJob("volume/output");
+        // The reply to a later submission follows the logging of the first job's marker.
+        group.cancelJob(group.submitJob("other"));
+        createBackup();
+        completeJob(jobId);
+        Path unmounted = Files.move(volume, directory.resolve("unmounted"));
+        Files.createDirectory(volume);
+        restoreBackup();
+
+        assertError(group.cancelJob(jobId), "store_unreachable", "mount the output's volume");
+        Files.move(unmounted, volume, StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+    }
+
+    @Test
+    void publishedJobIsNotCancelledAfterTheRestoreOfItsDeniedCommit() throws Exception {
+        String jobId = group.submitJob("output");
+        denyLookups("/.staging-");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job stalls",
+                    () -> group.getJob(jobId).getStallReason().contains("cannot publish"));
+        }
+        createBackup();
+        group.store.lookupListener = _ -> {};
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        denyLookups(OutputLayout.MANIFEST_NAME);
+        restoreBackup();
+
+        assertError(group.cancelJob(jobId), "store_unreachable", "is pending");
+        group.store.lookupListener = _ -> {};
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+    }
+
+    private void denyLookups(String uriPart) {
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.contains(uriPart)) {
+                        throw new StoreAccessDeniedException(uri, null);
+                    }
+                };
+    }
+
+    @Test
+    void restoredJobIsCancelledIfItsManifestIsTruncated() throws Exception {
+        String jobId = restorePublishedJob();
+        Path manifest = directory.resolve("output").resolve(OutputLayout.MANIFEST_NAME);
+        String text = Files.readString(manifest);
+        Files.writeString(manifest, text.substring(0, text.length() / 2));
+
+        assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void jobSubmittedAfterARestoreIsCancelledWhileItsOutputIsUnreachable() throws Exception {
+        group.cancelJob(group.submitJob("earlier"));
+        createBackup();
+        restoreBackup();
+        String jobId = group.submitJob("output");
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        throw new StoreUnavailableException(uri, null);
+                    }
+                };
+        group.cancelJob(jobId);
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("cancelled");
     }
 
     /** Runs the job in a second cluster on a copy of the backup. */

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall times across leaders whose system clocks differ. */
 class ClockSkewTest {
@@ -97,8 +96,8 @@ class ClockSkewTest {
         group.startAllMembers();
     }
 
-    private static String endRetainingJob(TestGroup group) throws Exception {
-        SubmitRequest.Builder request = group.createRequest("output");
+    private static String endRetainingJob(TestGroup group, String outputPath) throws Exception {
+        SubmitRequest.Builder request = group.createRequest(outputPath);
         request.getOptionsBuilder().setRetentionSeconds(3600);
         StageGraph.Builder graph = request.getGraphBuilder();
         graph.getStagesBuilder(0).getSourceBuilder().setRangeCount(1);
@@ -126,7 +125,7 @@ class ClockSkewTest {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.startAllMembers();
             double expirySeconds =
-                    group.getJob(endRetainingJob(group)).getRetainedUntilEpochSeconds();
+                    group.getJob(endRetainingJob(group, "output")).getRetainedUntilEpochSeconds();
             group.store.clockOffset = Duration.ofHours(2);
 
             restartOnSteppedClock(group, /* isRecovered= */ true, Duration.ZERO);
@@ -137,8 +136,6 @@ class ClockSkewTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "A backward step of the store's clock resembles a forward step of the leader's.")
     void countsDowntimeAfterABackwardStepOfTheStoreClock() throws Exception {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.startAllMembers();
@@ -157,11 +154,32 @@ class ClockSkewTest {
     }
 
     @Test
+    void keepsRetainedDataAfterTheStoreClockStepsBackAndReturns() throws Exception {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            String expiredJobId = endRetainingJob(group, "earlier");
+            // The downtime of a reboot, during which the store's clock steps back by as much.
+            Duration downtime = Duration.ofHours(2);
+            restartOnSteppedClock(group, /* isRecovered= */ false, downtime);
+            String jobId = endRetainingJob(group, "output");
+
+            group.store.clockOffset = downtime;
+            restartOnSteppedClock(group, /* isRecovered= */ true, downtime);
+
+            // The leader examines the later job first.
+            waitUntil(
+                    "the data of the first job expires",
+                    () -> !group.callLeader("GET", "/v1/retained").body().contains(expiredJobId));
+            assertThat(group.callLeader("GET", "/v1/retained").body()).contains(jobId);
+        }
+    }
+
+    @Test
     void keepsRetainedDataUnderLeaderWhoseClockIsAhead() throws Exception {
         try (TestGroup group = new TestGroup(directory, 3)) {
             group.startAllMembers();
             int leader = group.findLeaderIndex();
-            String jobId = endRetainingJob(group);
+            String jobId = endRetainingJob(group, "output");
             group.clockOffsetsByIndex.put((leader + 1) % 3, Duration.ofHours(2));
             group.clockOffsetsByIndex.put((leader + 2) % 3, Duration.ofHours(2));
 

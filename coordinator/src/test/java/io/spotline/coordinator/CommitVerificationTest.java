@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -180,7 +179,6 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("A deleted attempts directory resembles an unmounted volume.")
     void cancelsCommittedJobWhoseAttemptsDirectoryIsDeleted() throws Exception {
         String jobId = group.submitJob("output");
         Path attempts = getAttemptsDirectory("output", jobId);

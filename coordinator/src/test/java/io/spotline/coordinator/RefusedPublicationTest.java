@@ -13,6 +13,7 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PublicationState;
 import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.LocalFiles;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
@@ -37,6 +38,15 @@ class RefusedPublicationTest extends SingleMemberFixture {
 
         group.wipeMember(0);
         Coordinator.recoverGroup(group.getStoreUri());
+        // The cancellation of a recovered job needs the manifest's lookup, so only the check of
+        // the staged files, which precedes every attempt, is denied from now on.
+        LocalFiles.deleteTree(directory.resolve("second-output"));
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.contains("/.staging-")) {
+                        throw new StoreAccessDeniedException(uri, null);
+                    }
+                };
         group.startAllMembers();
 
         assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);

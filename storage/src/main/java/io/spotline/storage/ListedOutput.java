@@ -56,7 +56,7 @@ final class ListedOutput {
     }
 
     /** Returns whether every file exists with its length. */
-    boolean hasAllFiles() throws IOException {
+    private boolean hasAllFiles() throws IOException {
         for (OutputManifest.Entry file : manifest.files()) {
             if (findObject(file).isEmpty()) {
                 return false;

@@ -166,7 +166,8 @@ public record OutputManifest(
         try {
             document = JsonParser.parseString(text);
         } catch (JsonParseException e) {
-            throw new StorageException(uri, uri + " is not valid JSON: " + e.getMessage(), e);
+            throw new MalformedManifestException(
+                    uri, uri + " is not valid JSON: " + e.getMessage(), e);
         }
         if (!(document instanceof JsonObject fields)
                 || !new JsonPrimitive(FORMAT).equals(fields.get("format"))) {
@@ -189,7 +190,7 @@ public record OutputManifest(
         } catch (RuntimeException e) {
             // Gson wraps what a record's constructor throws.
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw new StorageException(uri, uri + " is malformed: " + cause, e);
+            throw new MalformedManifestException(uri, uri + " is malformed: " + cause, e);
         }
     }
 

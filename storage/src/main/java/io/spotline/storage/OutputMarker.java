@@ -49,6 +49,14 @@ public final class OutputMarker {
                 outputUri, _ -> Files.isDirectory(parent) ? readIdentity(parent.toRealPath()) : "");
     }
 
+    /** With {@code expectedIdentity=""}, returns whether the parent is a mount point. */
+    public boolean hasParentIdentity(String expectedIdentity) throws IOException {
+        String identity = readParentIdentity();
+        return expectedIdentity.isEmpty()
+                ? identity.isEmpty() && Files.isDirectory(LocalFiles.getParent(attemptsDirectory))
+                : identity.startsWith(expectedIdentity);
+    }
+
     private static String readIdentity(Path directory) throws IOException {
         if (!Files.getAttribute(directory, "unix:dev")
                 .equals(Files.getAttribute(LocalFiles.getParent(directory), "unix:dev"))) {

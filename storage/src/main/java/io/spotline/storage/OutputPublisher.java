@@ -104,14 +104,7 @@ public final class OutputPublisher {
                         && hasOwnManifest(commit.outputUri(), commit.jobId()));
     }
 
-    /** As {@link #isPublishedBy}, and requires that every file exists with its length. */
-    public boolean holdsCompleteOutput(String outputUri, long jobId) throws IOException {
-        Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
-        return manifest.isPresent()
-                && new ListedOutput(store, outputUri, manifest.get()).hasAllFiles();
-    }
-
-    /** As {@link #holdsCompleteOutput}, and reads every file to verify its checksum. */
+    /** As {@link #isPublishedBy}, and reads every file to verify its length and checksum. */
     public boolean holdsIntactOutput(String outputUri, long jobId) throws IOException {
         Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
         return manifest.isPresent()

@@ -296,11 +296,12 @@ final class JobPublisher {
                 });
     }
 
-    /** For a directory, an unusable rename target counts, such as an unwritable parent. */
-    private static boolean isDenial(JobDefinition job, StorageException exception) {
-        return StorageUris.isS3Uri(job.getOutputUri())
-                ? exception instanceof StoreAccessDeniedException
-                : !(exception instanceof StoreUnavailableException);
+    /** Returns whether the publication needs an operator, and not only the end of an outage. */
+    private static boolean isDenial(JobDefinition job, StorageException exception)
+            throws IOException {
+        return !(exception instanceof StoreUnavailableException)
+                || (!StorageUris.isS3Uri(job.getOutputUri())
+                        && !new OutputMarker(job.getOutputUri(), job.getJobId()).isVolumeMarked());
     }
 
     /** Releases the state of a job that has ended. */
@@ -404,6 +405,7 @@ final class JobPublisher {
                         leader.getClock()
                                 .createRecord(job.getJobId())
                                 .setJobEnded(report)
+                                .setSystemTimeMicros(leader.getClock().getSystemMicros())
                                 .setIsCommitAbandoned(
                                         report.hasFailure()
                                                 && PublicationAttempts.hasUnpublishedCommit(

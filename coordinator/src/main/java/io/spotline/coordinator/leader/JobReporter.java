@@ -248,7 +248,10 @@ final class JobReporter {
                 Objects.requireNonNullElseGet(
                         liveReportsByJobId.get(jobId), () -> createStoredReport(job))
                         .toBuilder();
-        Optional<String> stallReason = leader.getPublisher().findProblem(jobId);
+        Optional<String> stallReason =
+                leader.getOutputFinder()
+                        .findStallReason(jobId)
+                        .or(() -> leader.getPublisher().findProblem(jobId));
         if (!leader.isStoreReachable()) {
             stallReason = Optional.of(STORE_STALL_REASON);
         }

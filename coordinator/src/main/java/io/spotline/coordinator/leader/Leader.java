@@ -5,6 +5,7 @@ import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
@@ -108,7 +109,7 @@ final class Leader {
 
     private void runDecisionWriter() throws IOException, InterruptedException {
         long leaderEpoch = decisions.startTenure(clock);
-        streamUndecidedJobs().map(JobMetadata::getDefinition).forEach(outputFinder::startCheck);
+        streamUndecidedJobs().map(JobMetadata::getJobId).forEach(outputFinder::startCheck);
         SchedulerConfig config =
                 new SchedulerConfig(
                         leaderEpoch,
@@ -213,7 +214,9 @@ final class Leader {
                     .setMessage(
                             "the scheduler fails with this job, and runs without it: "
                                     + failures.getLastFailure());
-            outputFinder.commitEnd(clock.createRecord(jobId.getAsLong()).setJobEnded(report));
+            outputFinder.commitEnd(
+                    jobId.getAsLong(),
+                    () -> clock.createRecord(jobId.getAsLong()).setJobEnded(report));
         }
         if (hasExcludedJobs) {
             throw new IllegalStateException("the scheduler lacks the jobs that were excluded");
@@ -333,6 +336,11 @@ final class Leader {
                 failureListener.accept(e);
             }
         }
+    }
+
+    /** Returns whether the group has been recovered from the decision log since the submission. */
+    boolean isRecovered(JobSubmitted submission) {
+        return submission.getGroupEpoch() < member.getGroup().getGroupEpoch();
     }
 
     RaftMember getMember() {

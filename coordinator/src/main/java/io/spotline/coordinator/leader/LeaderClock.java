@@ -50,6 +50,23 @@ final class LeaderClock {
                 .max();
     }
 
+    /**
+     * Returns whether the retention of {@code end} has passed. A takeover can advance this clock by
+     * downtime that an earlier one has omitted, so a second clock must confirm the duration.
+     */
+    boolean isRetentionExpired(MetadataRecord end) {
+        long expiryMicros = end.getRetainedData().getExpiryMicros();
+        long retentionMicros = expiryMicros - end.getTimeMicros();
+        long nowMicros = getNowMicros();
+        return nowMicros >= expiryMicros
+                && (nowMicros - startMicros >= retentionMicros
+                        || getSystemMicros() - end.getSystemTimeMicros() >= retentionMicros);
+    }
+
+    long getSystemMicros() {
+        return clusterClock.getSystemMicros();
+    }
+
     long getNowMicros() {
         return startMicros + (System.nanoTime() - startNanos) / 1000;
     }

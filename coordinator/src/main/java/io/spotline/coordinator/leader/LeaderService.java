@@ -41,6 +41,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class LeaderService {
     private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WORKER_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Leader leader;
@@ -103,12 +104,14 @@ public final class LeaderService {
                             context.planner().pinInputs(submission, state.getJarGeneration()),
                             state,
                             context.store());
+            int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
             RecordOutcome outcome =
                     appender.commitRecord(
                             leader.getClock()
                                     .createRecord(definition.getJobId())
                                     .setJobSubmitted(
                                             pinned.toBuilder()
+                                                    .setGroupEpoch(groupEpoch)
                                                     .setHasOutputMarker(
                                                             !StorageUris.isS3Uri(
                                                                     definition.getOutputUri()))));
@@ -164,14 +167,16 @@ public final class LeaderService {
                 && leader.queryScheduler((scheduler, _) -> scheduler.isAwaitingWorkers(), false)) {
             leader.awaitJobEnd(jobId, WORKER_POLL_INTERVAL);
         }
-        JobReport.Builder report = reporter.createReport(jobId).toBuilder();
-        report.setState(JobStates.CANCELLED).clearStallReason();
-        leader.getOutputFinder()
-                .commitEnd(
-                        leader.getClock()
-                                .createRecord(jobId)
-                                .setJobEnded(report)
-                                .setIsCommitAbandoned(true));
+        JobMetadata job = reporter.getJob(jobId);
+        OutputFinder finder = leader.getOutputFinder();
+        if (!finder.awaitEnd(jobId, () -> createCancellation(job), CANCELLATION_TIMEOUT)) {
+            appender.confirmLeadership();
+            throw ErrorCode.STORE_UNREACHABLE.createException(
+                    "the cancellation of job %s is pending; repeat it%s"
+                            .formatted(
+                                    Identifiers.formatId(jobId),
+                                    finder.findStallReason(jobId).map(": "::concat).orElse("")));
+        }
         JobReport result = reporter.createReport(jobId);
         awaitDecision();
         if (!result.getState().equals(JobStates.CANCELLED)) {
@@ -183,6 +188,15 @@ public final class LeaderService {
                     "job " + result.getJobId() + " cannot be cancelled: " + reason);
         }
         return result;
+    }
+
+    private MetadataRecord.Builder createCancellation(JobMetadata job)
+            throws IOException, InterruptedException {
+        JobReport.Builder report = reporter.createReport(job).toBuilder();
+        return leader.getClock()
+                .createRecord(job.getJobId())
+                .setJobEnded(report.setState(JobStates.CANCELLED).clearStallReason())
+                .setIsCommitAbandoned(true);
     }
 
     /** Waits up to {@code waitTime} for the job to end. */

@@ -58,6 +58,18 @@ final class MarkerCreator {
         return Optional.of(marker.readParentIdentity());
     }
 
+    /** Throws unless the marker or the recorded parent directory identifies the output's volume. */
+    static void verifyVolume(JobMetadata metadata) throws IOException {
+        Optional<MetadataRecord> marking = metadata.findRecord(RecordCase.OUTPUT_MARKED);
+        if (marking.isPresent()) {
+            OutputMarker marker =
+                    new OutputMarker(metadata.getDefinition().getOutputUri(), metadata.getJobId());
+            if (!marker.hasParentIdentity(marking.get().getOutputParentIdentity())) {
+                marker.verifyMarker();
+            }
+        }
+    }
+
     /**
      * No record lists the tasks of an incomplete stage. One has succeeded if the accounted time of
      * successful attempts exceeds that of the completed stages and of their possible repetitions.

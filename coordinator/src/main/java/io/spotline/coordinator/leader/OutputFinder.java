@@ -2,16 +2,22 @@ package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.storage.MalformedManifestException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputPublisher;
 import io.spotline.storage.StoreUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,16 +29,28 @@ final class OutputFinder {
     private static final Logger LOG = LoggerFactory.getLogger(OutputFinder.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    /** A job must also end while its output is unreachable. */
+    /** Limits the wait of a job's end if nothing indicates that another execution has existed. */
     private static final Duration END_CHECK_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Creates a failure or cancellation once the check of the output has ended. */
+    @FunctionalInterface
+    interface EndFactory {
+        MetadataRecord.Builder createEnd() throws IOException, InterruptedException;
+    }
 
     @FunctionalInterface
     private interface OutputCheck {
-        boolean checkOutput(String outputUri, long jobId) throws IOException, InterruptedException;
+        boolean checkOutput(JobMetadata job) throws IOException, InterruptedException;
     }
 
     private final Leader leader;
     private final OutputPublisher publisher;
+    private final Map<Long, CompletableFuture<Boolean>> endChecksByJobId =
+            new ConcurrentHashMap<>();
+    private final Map<Long, String> stallReasonsByJobId = new ConcurrentHashMap<>();
+
+    /** The jobs whose manifest was absent at the start of this tenure. */
+    private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
 
     OutputFinder(Leader leader, ObjectStore store) {
         this.leader = leader;
@@ -40,27 +58,46 @@ final class OutputFinder {
     }
 
     /** Starts to look for the job's manifest, so that its cleanup keeps the published parts. */
-    void startCheck(JobDefinition job) {
-        leader.startTask(
-                () -> {
-                    if (retryCheck(job, publisher::isPublishedBy)) {
-                        recordOutput(job.getJobId());
-                    }
-                });
+    void startCheck(long jobId) {
+        leader.startTask(() -> retryCheck(jobId, this::checkInheritedOutput, _ -> {}));
     }
 
-    /** Runs {@link #commitEnd} in the background. */
+    /** Returns why the job's failure or cancellation waits for its output. */
+    Optional<String> findStallReason(long jobId) {
+        return Optional.ofNullable(stallReasonsByJobId.get(jobId));
+    }
+
     void proposeEnd(MetadataRecord end) {
-        leader.startTask(() -> commitEnd(end.toBuilder()));
+        leader.startTask(() -> commitEnd(end.getJobId(), end::toBuilder));
+    }
+
+    /** Runs {@link #commitEnd}. Returns false if it continues after {@code timeout}. */
+    boolean awaitEnd(long jobId, EndFactory factory, Duration timeout)
+            throws IOException, InterruptedException {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        leader.startTask(
+                () -> {
+                    try {
+                        commitEnd(jobId, factory);
+                        result.complete(true);
+                    } finally {
+                        result.completeExceptionally(Futures.createTenureEndedException());
+                    }
+                });
+        return Futures.awaitResult(
+                result.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /**
-     * Commits a failure or cancellation. If the job's complete output is found within {@link
-     * #END_CHECK_TIMEOUT}, the job completes instead, without the totals of its partial repetition.
+     * Commits a failure or cancellation. If the job's intact output exists, the job completes
+     * instead, without the totals of its partial repetition.
      */
-    void commitEnd(MetadataRecord.Builder end) throws IOException, InterruptedException {
-        if (hasCompleteOutput(end.getJobId())) {
-            end.getJobEndedBuilder()
+    void commitEnd(long jobId, EndFactory factory) throws IOException, InterruptedException {
+        boolean isPublished = hasIntactOutput(jobId);
+        MetadataRecord.Builder end = factory.createEnd();
+        if (isPublished) {
+            end.clearIsCommitAbandoned()
+                    .getJobEndedBuilder()
                     .setState(JobStates.COMPLETED)
                     .clearFailure()
                     .clearForecast()
@@ -68,11 +105,17 @@ final class OutputFinder {
                     .clearCounters()
                     .clearRejectedRecordCount();
         }
-        leader.getReporter().raiseWallTime(end.getJobId(), end.getJobEndedBuilder());
+        leader.getReporter().raiseWallTime(jobId, end.getJobEndedBuilder());
+        // The retention starts now, however long the check has taken.
+        LeaderClock clock = leader.getClock();
+        end.setTimeMicros(clock.getNowMicros()).setSystemTimeMicros(clock.getSystemMicros());
         leader.getAppender().commitRecord(end);
     }
 
-    /** Commits the job's {@code output_found} record. Returns false after its decision or end. */
+    /**
+     * Commits the job's {@code output_found} record. Returns false after its end, or once its own
+     * commit may have been published.
+     */
     boolean recordOutput(long jobId) throws IOException, InterruptedException {
         RecordAppender appender = leader.getAppender();
         boolean isAccepted =
@@ -86,41 +129,126 @@ final class OutputFinder {
         return isAccepted;
     }
 
-    private boolean hasCompleteOutput(long jobId) throws IOException, InterruptedException {
-        JobMetadata job = leader.getPublisher().findUndecidedJob(jobId).orElse(null);
-        if (job == null) {
+    private boolean checkInheritedOutput(JobMetadata job) throws IOException, InterruptedException {
+        if (!hasOwnManifest(job)) {
+            unpublishedJobIds.add(job.getJobId());
             return false;
         }
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        leader.startTask(
-                () ->
-                        result.complete(
-                                retryCheck(job.getDefinition(), this::recordAndVerifyOutput)));
+        return publisher.isPublishedBy(job.getDefinition().getOutputUri(), job.getJobId())
+                && recordOutput(job.getJobId());
+    }
+
+    /**
+     * Returns whether another execution of the job can have published. The log does not distinguish
+     * the restore of a backup from another recovery.
+     */
+    private boolean mayHaveEarlierOutput(JobMetadata job) {
+        return job.findRecord(RecordCase.OUTPUT_FOUND).isPresent()
+                || (leader.isRecovered(job.getSubmission().getJobSubmitted())
+                        && !unpublishedJobIds.contains(job.getJobId()));
+    }
+
+    private boolean hasIntactOutput(long jobId) throws IOException, InterruptedException {
+        if (leader.getPublisher().findUndecidedJob(jobId).isEmpty()
+                && !(PublicationAttempts.hasUnpublishedCommit(leader, jobId)
+                        && findUnfinishedJob(jobId)
+                                .filter(this::mayHaveEarlierOutput)
+                                .isPresent())) {
+            return false;
+        }
+        CompletableFuture<Boolean> check = startEndCheck(jobId);
         return Futures.awaitResult(
-                result.completeOnTimeout(
-                        false, END_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+                        check.copy()
+                                .completeOnTimeout(
+                                        false, END_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                || (findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent()
+                        && Futures.awaitResult(check));
     }
 
-    /** Also records an incomplete output, so that the cleanup keeps its remaining parts. */
-    private boolean recordAndVerifyOutput(String outputUri, long jobId)
+    /** Repeated cancellations share one check, which can read the whole output. */
+    private CompletableFuture<Boolean> startEndCheck(long jobId) {
+        CompletableFuture<Boolean> check = new CompletableFuture<>();
+        CompletableFuture<Boolean> runningCheck = endChecksByJobId.putIfAbsent(jobId, check);
+        if (runningCheck != null) {
+            return runningCheck;
+        }
+        leader.startTask(
+                () -> {
+                    boolean isIntact =
+                            retryCheck(
+                                    jobId,
+                                    this::recordAndVerifyOutput,
+                                    error ->
+                                            stallReasonsByJobId.put(
+                                                    jobId,
+                                                    "cannot check whether an earlier execution has published the output; retrying: "
+                                                            + error.getMessage()));
+                    stallReasonsByJobId.remove(jobId);
+                    endChecksByJobId.remove(jobId);
+                    check.complete(isIntact);
+                });
+        return check;
+    }
+
+    /** Also records a damaged output, so that the cleanup keeps its remaining parts. */
+    private boolean recordAndVerifyOutput(JobMetadata job)
             throws IOException, InterruptedException {
-        return publisher.hasOwnManifest(outputUri, jobId)
-                && recordOutput(jobId)
-                && publisher.holdsCompleteOutput(outputUri, jobId);
+        long jobId = job.getJobId();
+        if (!hasOwnManifest(job)
+                || (job.findRecord(RecordCase.OUTPUT_FOUND).isEmpty() && !recordOutput(jobId))) {
+            return false;
+        }
+        stallReasonsByJobId.putIfAbsent(
+                jobId, "verifying the output that an earlier execution has published");
+        return publisher.holdsIntactOutput(job.getDefinition().getOutputUri(), jobId);
     }
 
-    private boolean retryCheck(JobDefinition job, OutputCheck check) throws InterruptedException {
-        while (leader.getState().isJobUnfinished(job.getJobId())) {
+    /** Throws if the manifest of an earlier execution can be on a volume that is not mounted. */
+    private boolean hasOwnManifest(JobMetadata job) throws IOException {
+        // The volume can be mounted or unmounted during the lookup.
+        verifyVolume(job);
+        boolean isPresent =
+                publisher.hasOwnManifest(job.getDefinition().getOutputUri(), job.getJobId());
+        verifyVolume(job);
+        return isPresent;
+    }
+
+    private void verifyVolume(JobMetadata job) throws IOException {
+        if (mayHaveEarlierOutput(job)) {
+            MarkerCreator.verifyVolume(job);
+        }
+    }
+
+    private boolean retryCheck(long jobId, OutputCheck check, Consumer<IOException> retryListener)
+            throws InterruptedException {
+        for (Optional<JobMetadata> job = findUnfinishedJob(jobId);
+                job.isPresent();
+                job = findUnfinishedJob(jobId)) {
             try {
-                return check.checkOutput(job.getOutputUri(), job.getJobId());
-            } catch (StoreUnavailableException _) {
-                Thread.sleep(RETRY_DELAY);
+                return check.checkOutput(job.get());
             } catch (IOException e) {
-                // The job's commit repeats the check, and reports the error.
-                LOG.warn("cannot read the manifest of {}: {}", job.getOutputUri(), e.toString());
-                break;
+                if (!isRetriable(jobId, e)) {
+                    // The job's commit repeats the check, and reports the error.
+                    LOG.warn(
+                            "cannot read the manifest of {}: {}",
+                            job.get().getDefinition().getOutputUri(),
+                            e.toString());
+                    break;
+                }
+                retryListener.accept(e);
+                Thread.sleep(RETRY_DELAY);
             }
         }
         return false;
+    }
+
+    private boolean isRetriable(long jobId, IOException error) {
+        return error instanceof StoreUnavailableException
+                || (!(error instanceof MalformedManifestException)
+                        && findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent());
+    }
+
+    private Optional<JobMetadata> findUnfinishedJob(long jobId) {
+        return leader.getState().findJob(jobId).filter(job -> !job.isEnded());
     }
 }

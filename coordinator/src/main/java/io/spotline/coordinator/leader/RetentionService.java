@@ -33,7 +33,7 @@ final class RetentionService {
             long metadataBytes = 0;
             for (MetadataRecord end : leader.getState().listRetainingEnds().reversed()) {
                 metadataBytes += end.getRetainedData().getSerializedSize();
-                if (end.getRetainedData().getExpiryMicros() <= leader.getClock().getNowMicros()) {
+                if (leader.getClock().isRetentionExpired(end)) {
                     releaseData(leader, end.getJobId(), "the retained data has expired");
                 } else if (++jobCount > MAX_JOB_COUNT
                         || (jobCount > 1 && metadataBytes > MAX_METADATA_BYTES)) {

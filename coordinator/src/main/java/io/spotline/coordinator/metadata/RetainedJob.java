@@ -103,7 +103,7 @@ final class RetainedJob {
             case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
             case STORE_COPIES -> needsStoreCopies(record.getStoreCopies().getStageIndex());
             case JOB_ENDED -> acceptsEnd(record);
-            case OUTPUT_FOUND -> !sequencesBySlot.containsKey(COMMIT_SLOT);
+            case OUTPUT_FOUND -> isCancellable();
             default -> {
                 Slot slot = findSlot(record);
                 yield slot != null && !sequencesBySlot.containsKey(slot);
@@ -117,10 +117,13 @@ final class RetainedJob {
             case JobStates.COMPLETED ->
                     sequencesBySlot.containsKey(COMMIT_SLOT)
                             || sequencesBySlot.containsKey(FOUND_OUTPUT_SLOT);
-            case JobStates.CANCELLED ->
-                    !sequencesBySlot.containsKey(COMMIT_SLOT) || isPublicationDenied();
+            case JobStates.CANCELLED -> isCancellable();
             default -> report.getState().equals(JobStates.FAILED);
         };
+    }
+
+    private boolean isCancellable() {
+        return !sequencesBySlot.containsKey(COMMIT_SLOT) || isPublicationDenied();
     }
 
     private boolean isPublicationDenied() {

@@ -519,7 +519,7 @@ abstract class ObjectStoreContract implements ExportContract {
         store.deletePrefix(OutputLayout.getAttemptsUri(outputUri, 1));
 
         assertThat(publisher.holdsEarlierOutput(commit)).isTrue();
-        assertThat(publisher.holdsCompleteOutput(outputUri, 1)).isFalse();
+        assertThat(publisher.holdsIntactOutput(outputUri, 1)).isFalse();
         assertThat(publisher.holdsEarlierOutput(writeAttempts(store, outputUri, 2))).isFalse();
     }
 
