@@ -394,7 +394,7 @@ public final class ResumptionPlanner {
             doubt =
                     "an argument or a loaded file has changed, and may reach operator '%s' through a library or a value that cannot be compared"
                             .formatted(identity.getOpaqueOperatorName());
-        } else if (identity.getCommandArgumentsCount() + identity.getReaderNamesCount() > 0
+        } else if ((identity.getHasCommand() || identity.getReaderNamesCount() > 0)
                 && previous.getResult().hasCompletion()
                 && completion.getProgramDigestsCount() != 1) {
             doubt =

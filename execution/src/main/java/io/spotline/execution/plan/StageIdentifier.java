@@ -35,7 +35,7 @@ final class StageIdentifier {
         for (PlannedStage stage : stages) {
             StageContent content = stage.content();
             StageIdentity.Builder identity =
-                    StageIdentity.newBuilder().addAllCommandArguments(content.commandArguments);
+                    StageIdentity.newBuilder().setHasCommand(!content.commandArguments.isEmpty());
             HashStream64 planHash = Hashing.xxh3_64().hashStream();
             HashStream64 codeHash = Hashing.xxh3_64().hashStream();
             HashStream64 valueHash = Hashing.xxh3_64().hashStream().putString(settings);

@@ -77,6 +77,17 @@ class ExternalReadsTest {
     }
 
     @Test
+    void planOmitsTheArgumentsOfACommand() throws Exception {
+        try (LoadedJob job =
+                loadJob(
+                        "pipeline.range(1).pipe(Command.create(\"tool\", \"Zq8x1\"), _ -> \"\").writeText(\"out\", line -> line);")) {
+            assertThat(job.getStageGraph().toString())
+                    .doesNotContain("Zq8x1")
+                    .contains("has_command: true");
+        }
+    }
+
+    @Test
     void omitsTheNameOfAnAbsentFile() throws Exception {
         assertThat(recordReads("new File(\"Zq8/x1\").exists()").keySet())
                 .singleElement()
@@ -154,17 +165,20 @@ class ExternalReadsTest {
                 .getFirst();
     }
 
-    /** Returns the digests of each partition that has records. */
-    private List<Map<String, Long>> runJob(String definition) throws Exception {
+    private LoadedJob loadJob(String definition) throws Exception {
         Path jar =
                 EditedJobs.buildJar(
                         directory,
                         MEMBERS + "static final String FILE = \"EDIT\";",
                         definition,
                         file.toString());
-        try (LoadedJob job =
-                JobLoader.loadSubmittedJob(
-                        jar, JobJars.createJobStart(jar, "org.example.Edited", Map.of()))) {
+        return JobLoader.loadSubmittedJob(
+                jar, JobJars.createJobStart(jar, "org.example.Edited", Map.of()));
+    }
+
+    /** Returns the digests of each partition that has records. */
+    private List<Map<String, Long>> runJob(String definition) throws Exception {
+        try (LoadedJob job = loadJob(definition)) {
             return TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions().stream()
                     .filter(partition -> partition.getRecordCount() > 0)
                     .map(partition -> partition.getSideOutput().getFileDigestsMap())
