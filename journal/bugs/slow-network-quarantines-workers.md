@@ -7,3 +7,10 @@ A lead of an independent tester (a model) of the scheduler, caused by [the fix f
 - **Fix:** slow links count only while a quarter of the fleet includes an end of each that was reported in the last 2 minutes.
 - **Cost:** if more workers are slow, the job runs at their speed, as in 0.3.0. While only one holder has readers, a slow network cannot be distinguished from its slow uplink.
 - **Tests:** `WorkerHealthTest.keepsAFleetWhoseLinksAreAllSlow`. Two tests beside it, which also pass without the fix, keep the quarantine of single workers.
+
+An independent tester (a model) of the core found the same for a cut of all links between six workers: after 18 s, five counted as lost, with their data.
+
+- **Cause:** every outage of 8 s had a verdict, without a limit or a comparison.
+- **Fix:** if the verdicts would affect over a quarter of the fleet, they wait 60 s. The same cut, and a limit of 600 kbit/s, now quarantine no worker.
+- **Cost:** a permanent partition of the fleet delays jobs by 60 s more. A stall without a timeout was rejected, because a part of the fleet can finish the job.
+- **Tests:** `WorkerHealthTest.keepsTheFleetDuringShortOutagesOfAllLinks`. `continuesOnOneWorkerDuringALongOutageOfAllLinks` also passes without the fix.

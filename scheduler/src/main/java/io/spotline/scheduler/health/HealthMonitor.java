@@ -55,6 +55,11 @@ public final class HealthMonitor {
     /** A hanging attempt needs a second worker for its duplicate. */
     private static final int MIN_HEALTHY_COUNT = 2;
 
+    /**
+     * After a network-wide outage of this length, jobs continue on workers that reach each other.
+     */
+    private static final long NETWORK_OUTAGE_TIMEOUT_MICROS = 60_000_000;
+
     private static final int JOB_QUARANTINE_THRESHOLD = 2;
 
     private static final String STORE_REASON =
@@ -90,6 +95,11 @@ public final class HealthMonitor {
 
     /** Whether so many workers have slow links that no quarantine would avoid them. */
     private boolean isNetworkSlow;
+
+    private long networkOutageStartMicros;
+
+    /** A network-wide outage before this time continues the previous one. */
+    private long networkOutageExpiryMicros;
 
     /** {@code jobs} is a view of the unfinished jobs. */
     public HealthMonitor(Collection<JobRun> jobs, Fleet fleet, TimeLedger ledger, Outbox outbox) {
@@ -222,7 +232,9 @@ public final class HealthMonitor {
         slowLinks.removeExpiredReports(outbox.getNowMicros());
         isNetworkSlow =
                 !slowLinks.isConfinedToWorkers(computeMaxDrainedCount(fleet.getWorkerCount()));
-        for (Link link; (link = links.findLastingOutage()) != null; ) {
+        for (Link link;
+                (link = links.findLastingOutage(outbox.getNowMicros())) != null
+                        && !postponeOutageVerdict(); ) {
             WorkerState worker = links.chooseFaultyEnd(link);
             links.removeWorker(worker);
             String reason = link.reader() + " cannot reach " + link.holder() + " on any route";
@@ -233,6 +245,25 @@ public final class HealthMonitor {
             String reason = "its links to " + outlier.failedLinkCount() + " peers are broken";
             startQuarantine(outlier.worker(), WorkerHealth.BROKEN_LINKS, reason, listener);
         }
+    }
+
+    /**
+     * Call for a lasting outage. Returns true at the start of a network-wide one, whose verdicts
+     * would discard the data of more workers than may be drained.
+     */
+    private boolean postponeOutageVerdict() {
+        int unreachableCount =
+                (int) verdictsByWorker.keySet().stream().filter(WorkerState::isUnreachable).count();
+        int spareCount = computeMaxDrainedCount(fleet.getWorkerCount()) - unreachableCount;
+        if (!isNetworkSlow && spareCount > 0 && links.areOutagesConfinedToWorkers(spareCount)) {
+            return false;
+        }
+        long nowMicros = outbox.getNowMicros();
+        if (nowMicros >= networkOutageExpiryMicros) {
+            networkOutageStartMicros = nowMicros;
+        }
+        networkOutageExpiryMicros = nowMicros + 2 * NETWORK_OUTAGE_TIMEOUT_MICROS;
+        return nowMicros - networkOutageStartMicros < NETWORK_OUTAGE_TIMEOUT_MICROS;
     }
 
     private void reviewStoreAccess(Listener listener) {

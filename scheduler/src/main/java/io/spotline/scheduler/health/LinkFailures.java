@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The failed links between registered workers, and the workers that they have in common. */
@@ -19,6 +20,9 @@ final class LinkFailures {
      * Reports about one pair must span this long, which outlasts the detection of a dead worker.
      */
     private static final long MIN_OUTAGE_MICROS = 8_000_000;
+
+    /** An outage whose verdict was postponed may have ended since its last report. */
+    private static final long MAX_OUTAGE_REPORT_AGE_MICROS = 3_000_000;
 
     private static final long OUTAGE_EXPIRY_MICROS = 15_000_000;
     private static final long FAILURE_EXPIRY_MICROS = 30_000_000;
@@ -94,10 +98,11 @@ final class LinkFailures {
     }
 
     /** Returns a link on which every route has failed for a long time, if there is one. */
-    @Nullable Link findLastingOutage() {
+    @Nullable Link findLastingOutage(long nowMicros) {
         for (Map.Entry<Link, Period> entry : outagesByLink.entrySet()) {
             Period outage = entry.getValue();
-            if (outage.lastReportMicros() - outage.firstReportMicros() >= MIN_OUTAGE_MICROS) {
+            if (outage.lastReportMicros() - outage.firstReportMicros() >= MIN_OUTAGE_MICROS
+                    && nowMicros - outage.lastReportMicros() <= MAX_OUTAGE_REPORT_AGE_MICROS) {
                 return entry.getKey();
             }
         }
@@ -115,6 +120,33 @@ final class LinkFailures {
                         .thenComparingLong(worker -> countLinks(outagesByLink, worker))
                         .thenComparingLong(worker -> countLinks(failuresByLink, worker));
         return order.compare(link.reader(), link.holder()) > 0 ? link.reader() : link.holder();
+    }
+
+    boolean areOutagesConfinedToWorkers(int workerCount) {
+        return areConfinedToWorkers(outagesByLink.keySet(), workerCount);
+    }
+
+    /**
+     * Returns whether the {@code workerCount} workers with the most of {@code links} include an end
+     * of each.
+     */
+    static boolean areConfinedToWorkers(Set<Link> links, int workerCount) {
+        Map<WorkerState, Integer> linkCountsByWorker = new LinkedHashMap<>();
+        for (Link link : links) {
+            linkCountsByWorker.merge(link.holder(), 1, Integer::sum);
+            linkCountsByWorker.merge(link.reader(), 1, Integer::sum);
+        }
+        Set<WorkerState> suspects =
+                linkCountsByWorker.entrySet().stream()
+                        .sorted(Map.Entry.<WorkerState, Integer>comparingByValue().reversed())
+                        .limit(workerCount)
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet());
+        return links.stream()
+                .allMatch(
+                        link ->
+                                suspects.contains(link.holder())
+                                        || suspects.contains(link.reader()));
     }
 
     private static long countLinks(Map<Link, Period> periodsByLink, WorkerState worker) {

@@ -4,8 +4,6 @@ import io.spotline.scheduler.health.LinkFailures.Link;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The links that readers have reported as slow. Distinguishes slow workers from a slow network. */
 final class SlowLinks {
@@ -28,26 +26,7 @@ final class SlowLinks {
         reportMicrosByLink.keySet().removeIf(link -> link.includes(worker));
     }
 
-    /**
-     * Returns whether the {@code workerCount} workers with the most slow links include an end of
-     * each.
-     */
     boolean isConfinedToWorkers(int workerCount) {
-        Map<WorkerState, Integer> linkCountsByWorker = new LinkedHashMap<>();
-        for (Link link : reportMicrosByLink.keySet()) {
-            linkCountsByWorker.merge(link.holder(), 1, Integer::sum);
-            linkCountsByWorker.merge(link.reader(), 1, Integer::sum);
-        }
-        Set<WorkerState> suspects =
-                linkCountsByWorker.entrySet().stream()
-                        .sorted(Map.Entry.<WorkerState, Integer>comparingByValue().reversed())
-                        .limit(workerCount)
-                        .map(Map.Entry::getKey)
-                        .collect(Collectors.toSet());
-        return reportMicrosByLink.keySet().stream()
-                .allMatch(
-                        link ->
-                                suspects.contains(link.holder())
-                                        || suspects.contains(link.reader()));
+        return LinkFailures.areConfinedToWorkers(reportMicrosByLink.keySet(), workerCount);
     }
 }

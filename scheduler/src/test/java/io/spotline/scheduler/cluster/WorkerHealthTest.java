@@ -254,6 +254,39 @@ class WorkerHealthTest {
         return quarantinedIds;
     }
 
+    private void reportOutageOfAllLinks(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (long readerId = 1; readerId <= WORKER_COUNT; readerId++) {
+                for (long holderId = 1; holderId < readerId; holderId++) {
+                    reportLinkFailure(readerId, holderId, false);
+                }
+            }
+            cluster.advanceTime(1_000_000);
+        }
+    }
+
+    @Test
+    void keepsTheFleetDuringShortOutagesOfAllLinks() {
+        for (int round = 0; round < 2; round++) {
+            reportOutageOfAllLinks(25);
+            // This report expires last.
+            reportLinkFailure(2, 1, false);
+            for (int second = 0; second < 20; second++) {
+                cluster.advanceTime(1_000_000);
+            }
+
+            assertThat(listQuarantinedIds()).isEmpty();
+            cluster.advanceTime(300_000_000);
+        }
+    }
+
+    @Test
+    void continuesOnOneWorkerDuringALongOutageOfAllLinks() {
+        reportOutageOfAllLinks(75);
+
+        assertThat(listQuarantinedIds()).hasSize(WORKER_COUNT - 1);
+    }
+
     @Test
     void keepsAFleetWhoseLinksAreAllSlow() {
         assertThat(reportSlowLinks((_, _) -> true)).isEmpty();
