@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,6 +18,7 @@ import org.apache.ratis.util.AwaitToRun;
 /** Stops a Ratis server. */
 final class RaftShutdown {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+    private static final int TICKS_PER_TIMEOUT = 30;
 
     private RaftShutdown() {}
 
@@ -34,7 +36,7 @@ final class RaftShutdown {
                         });
         Thread.ofPlatform().daemon().name("raft-close").start(closing);
         try {
-            closing.get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            awaitClosing(closing, CLOSE_TIMEOUT);
         } catch (ExecutionException e) {
             throw new IOException("cannot stop the Raft server", e.getCause());
         } catch (InterruptedException e) {
@@ -44,6 +46,21 @@ final class RaftShutdown {
             throw new UnusableStateException(
                     "the Raft server of member %s has not stopped within %d s; restart this coordinator"
                             .formatted(division.getId(), CLOSE_TIMEOUT.toSeconds()));
+        }
+    }
+
+    /** A pause of this process uses at most one tick of {@code timeout}. */
+    static void awaitClosing(Future<?> closing, Duration timeout)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        for (int tickCount = 1; ; tickCount++) {
+            try {
+                closing.get(timeout.toNanos() / TICKS_PER_TIMEOUT, TimeUnit.NANOSECONDS);
+                return;
+            } catch (TimeoutException e) {
+                if (tickCount == TICKS_PER_TIMEOUT) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -2,11 +2,17 @@ package io.spotline.coordinator.replication;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -67,6 +73,33 @@ class RaftShutdownTest {
         }
 
         assertThat(closing.get()).isEqualTo(LifeCycle.State.CLOSED);
+    }
+
+    @Test
+    void continuesWaitingAfterAPauseOfTheProcess() {
+        // A pause expires the current wait, and the closing thread continues afterwards.
+        CompletableFuture<Boolean> closing =
+                new CompletableFuture<>() {
+                    @Override
+                    public Boolean get(long timeout, TimeUnit unit) throws TimeoutException {
+                        if (complete(true)) {
+                            throw new TimeoutException();
+                        }
+                        return join();
+                    }
+                };
+
+        assertThatNoException()
+                .isThrownBy(() -> RaftShutdown.awaitClosing(closing, Duration.ofSeconds(30)));
+    }
+
+    @Test
+    void timesOutIfTheServerNeverStops() {
+        assertThatThrownBy(
+                        () ->
+                                RaftShutdown.awaitClosing(
+                                        new CompletableFuture<>(), Duration.ofMillis(30)))
+                .isInstanceOf(TimeoutException.class);
     }
 
     private RaftServer.Division startServer() throws Exception {
