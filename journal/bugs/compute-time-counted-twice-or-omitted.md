@@ -21,16 +21,19 @@ instead of 85 s on four slots. Taking back the whole write-off would omit result
 registration's slot periods since then bound the write-off (`keepsTheTimeOfASilentWorkersResultThatAnotherHasReplaced`). A reported compute time never decreases, so later work absorbs the excess first.
 For a worker that never returns, no process knows the true time.
 
-**Open: near a job's end, too little work follows to absorb that excess** (`removesTheIdleTimeOfASilentWorkerFromTheComputeTime`). An independent tester (a model) of the scheduler saw 4.67 s instead of 2.59 s.
-A lower final value would break the promise that times never decrease. Counting running attempts only up to their worker's last report is not sufficient, because the write-off at the loss raises the value too.
-No fix was tried.
+**Near a job's end, too little work followed to absorb that excess.** An independent tester (a model) of the scheduler saw 4.67 s instead of 2.59 s; it is now 2.53 s.
+The scheduler now gets heartbeats, and an accounting record counts each attempt only up to its worker's last response. The rest is replicated separately. The worker's
+return replaces it by the true time, and otherwise the final report includes it. So a running job's compute time lags by up to one heartbeat per slot.
+`removesTheIdleTimeOfASilentWorkerFromTheComputeTime` now sends that last heartbeat, with the same excess of 3 s and the same tolerance, and also replaces the leader.
 
-**Open: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`). The leader had not heard of their start, so it cannot tell them
-from leases that never ran. A wait for the worker timeout would cover only short partitions, and delay each failure and cancellation. It was not tried.
+**No fix exists: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`).
+Take two runs in which the leader sends a lease and the job then fails. In the first, the worker dies before it gets the lease. In the second, it gets the lease, is cut off, and runs the task.
+The first job must end at some time T, because a revocation blocks no job. If the second run's partition outlasts T, the leader has the same events, and logs the same final report, which never changes.
+The true times differ, so one report is wrong. A wait would only exclude partitions shorter than itself, such as the test's. It would delay failures and cancellations, and was not built.
 
-**Open: compute and billed times stand still in a store outage** (`StoreOutageTest.advancesBilledTime`). They cannot advance, never decrease and be true. Take two runs, in which
-all coordinators and workers lose their disks at the start of an outage, or at its end. Both leave the same store, so a recovered group reports the same times. If the second run
-had shown later times, the group would either lower them, or bill the first run for workers that no longer existed.
+**No fix exists: compute and billed times stand still in a store outage** (`StoreOutageTest.advancesBilledTime`). Take two runs in which all coordinators and workers die and lose their disks:
+at the start of an outage, or at its end. Both leave the same store, so groups that are recovered at the same time report the same value V. A true value in the first run excludes the outage.
+Times never decrease across a recovery, so no reply of the second run may exceed V. Its leader cannot know that such a loss will not follow, so this bounds the replies of every outage.
 
 A cumulative meter on each worker would be exact, but needs a replicated reading for each job and worker.
 

@@ -16,6 +16,9 @@ public sealed interface SchedulerEvent {
 
     public record WorkerReported(long workerId, WorkerReport report) implements SchedulerEvent {}
 
+    /** The worker has just sent a message, which may be a heartbeat. */
+    public record WorkerResponded(long workerId) implements SchedulerEvent {}
+
     /**
      * The worker's connection ended or timed out. The worker may register again. For a worker that
      * has not registered, this ends a new leader's wait for it.

@@ -60,6 +60,7 @@ final class SchedulerLoop {
             new HashMap<>();
     private final Map<Long, Long> sentSequencesByWorkerId = new HashMap<>();
     private final Set<Runnable> queryCancellations = ConcurrentHashMap.newKeySet();
+    private final Set<Long> respondedWorkerIds = ConcurrentHashMap.newKeySet();
     private volatile boolean isStopped;
 
     SchedulerLoop(
@@ -125,6 +126,7 @@ final class SchedulerLoop {
         try {
             feed.deliverRecords(retainedRecords);
             while (true) {
+                deliverResponses();
                 LocationEncoder encoder = new LocationEncoder();
                 for (SchedulerCommand command : scheduler.schedule(clock.getNowMicros())) {
                     executeCommand(command, encoder);
@@ -140,6 +142,14 @@ final class SchedulerLoop {
         } finally {
             isStopped = true;
             queryCancellations.forEach(Runnable::run);
+        }
+    }
+
+    private void deliverResponses() {
+        for (var workerIds = respondedWorkerIds.iterator(); workerIds.hasNext(); ) {
+            long workerId = workerIds.next();
+            workerIds.remove();
+            handleEvent(new SchedulerEvent.WorkerResponded(workerId));
         }
     }
 
@@ -242,6 +252,11 @@ final class SchedulerLoop {
         sentSequencesByWorkerId.remove(workerId);
         connection.sendMessage(firstMessage.build());
         handleEvent(new SchedulerEvent.WorkerRegistered(registration));
+    }
+
+    /** Call for each message of a worker. It starts no scheduling pass. */
+    void postResponse(long workerId) {
+        respondedWorkerIds.add(workerId);
     }
 
     void postReport(

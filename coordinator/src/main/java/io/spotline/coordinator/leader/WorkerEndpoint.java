@@ -94,7 +94,10 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
                     addStandby(connection, workerId);
                 }
             }
-        } else if (message.hasLogBatch()) {
+            return;
+        }
+        session.loop().postResponse(session.workerId());
+        if (message.hasLogBatch()) {
             logHandler.accept(connection, message.getLogBatch());
         } else if (message.getReport().getEventsCount() > 0) {
             session.loop().postReport(connection, session.workerId(), message.getReport());

@@ -56,7 +56,9 @@ public record JobMetadata(List<StateRecord> records) {
                 .setFleetSlotSeconds(accounting.getFleetSlotSeconds())
                 .setVerificationSeconds(accounting.getVerificationSeconds())
                 .setComputeSeconds(accounting.getComputeSeconds())
-                .setRecomputedSeconds(accounting.getRecomputedSeconds())
+                // Only the recomputed time includes the unconfirmed time of lost workers.
+                .setRecomputedSeconds(
+                        Math.min(accounting.getRecomputedSeconds(), accounting.getComputeSeconds()))
                 .setBilledWorkerSeconds(accounting.getBilledWorkerSeconds())
                 .setBilledSlotSeconds(accounting.getBilledSlotSeconds())
                 .setPriceWeightedWorkerSeconds(accounting.getPriceWeightedWorkerSeconds());

@@ -223,8 +223,13 @@ final class RetainedJob {
         if (sequence == null) {
             return end;
         }
+        MetadataRecord record = Objects.requireNonNull(recordsBySequence.get(sequence)).getRecord();
         JobReport accounting =
-                Objects.requireNonNull(recordsBySequence.get(sequence)).getRecord().getAccounting();
+                record.getAccounting().toBuilder()
+                        .setComputeSeconds(
+                                record.getAccounting().getComputeSeconds()
+                                        + record.getUnconfirmedComputeSeconds())
+                        .build();
         StateRecord.Builder result = end.toBuilder();
         JobReport.Builder report = result.getRecordBuilder().getJobEndedBuilder();
         if (accounting.getWallSeconds() > report.getWallSeconds()) {

@@ -75,7 +75,10 @@ class MetadataStateTest {
                         .setComputeSeconds(4)
                         .setBilledWorkerSeconds(5)
                         .build();
-        applyRecord(createRecord(1).setAccounting(accounting));
+        applyRecord(
+                createRecord(1)
+                        .setAccounting(accounting.toBuilder().setComputeSeconds(3))
+                        .setUnconfirmedComputeSeconds(1));
 
         endJob(1, JobStates.CANCELLED);
 

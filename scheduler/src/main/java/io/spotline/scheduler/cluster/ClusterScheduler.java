@@ -100,6 +100,12 @@ public final class ClusterScheduler implements Scheduler {
                             .forEach(workerEvent -> applyWorkerEvent(worker, workerEvent));
                 }
             }
+            case SchedulerEvent.WorkerResponded(long workerId) -> {
+                WorkerState worker = components.fleet.findWorker(workerId);
+                if (worker != null) {
+                    worker.confirmedUntilMicros = nowMicros;
+                }
+            }
             case SchedulerEvent.WorkerRegistered(Registration registration) ->
                     registerWorker(registration);
             case SchedulerEvent.ResultsDiscarded(Registration registration) ->

@@ -93,7 +93,7 @@ public final class FailureFreeTime {
         // Only the leader sees the latency of messages, and only workers the time without a leader.
         double attemptSeconds =
                 Math.max(
-                        job.updateComputeSeconds(nowMicros),
+                        job.estimateComputeSeconds(nowMicros),
                         times.getSlotCount()
                                 * (times.getComputingSeconds() + times.getRebuildingSeconds()));
         double stalledReadSeconds =

@@ -270,6 +270,8 @@ public final class Attempts {
         } else {
             stage.addRecomputedMicros(slotMicros);
             stage.job.writeOffs.addMicros(attempt.worker.id, stage.demand.coreCount() * slotMicros);
+            stage.job.writeOffs.addUnconfirmedMicros(
+                    attempt.worker.id, attempt.measureUnconfirmedMicros(outbox.getNowMicros()));
         }
         removeAttempt(attempt);
     }

@@ -224,6 +224,10 @@ public final class Accountant {
 
     public void proposeAccounting(JobRun job) {
         JobReport.Builder summary = JobReports.createSummary(job, outbox.getNowMicros());
+        // Replies show this record's compute time, so no later value may be lower.
+        double confirmedSeconds = job.updateConfirmedSeconds(outbox.getNowMicros());
+        double unconfirmedSeconds = summary.getComputeSeconds() - confirmedSeconds;
+        summary.setComputeSeconds(confirmedSeconds);
         // The per-stage counts that no other record holds.
         for (StageRun stage : job.stages) {
             if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
@@ -241,6 +245,9 @@ public final class Accountant {
                 job.id,
                 MetadataRecord.newBuilder()
                         .setAccounting(summary)
+                        .setUnconfirmedComputeSeconds(unconfirmedSeconds)
+                        .putAllUnconfirmedMicrosByWorkerId(
+                                job.writeOffs.getUnconfirmedMicrosByWorkerId())
                         .setDiskShortage(describeDiskShortage(job))
                         .putAllWrittenOffMicrosByWorkerId(job.writeOffs.getMicrosByWorkerId()));
         if (job.unproposedHistory.getDecisionsCount() + job.unproposedHistory.getTimelineCount()

@@ -47,7 +47,7 @@ public final class ComputeReconciler {
         job.inheritAccounting(
                 record.getAccounting(),
                 record.hasAccountedMicros() ? record.getAccountedMicros() : record.getTimeMicros());
-        job.writeOffs.importMicros(record.getWrittenOffMicrosByWorkerIdMap());
+        job.writeOffs.importMicros(record);
         accountingByJob.put(job, record);
         // Release 0.3.0 has not recorded fleet_slot_seconds.
         if (job.counters.getFleetSlotSeconds() == 0 && job.counters.getBilledSlotSeconds() > 0) {

@@ -23,6 +23,7 @@ final class InheritedCompute {
         record = accounting.toBuilder().setAccountedMicros(job.inheritedBillingMicros);
         unclaimedSeconds =
                 accounting.getAccounting().getComputeSeconds()
+                        + accounting.getUnconfirmedComputeSeconds()
                         - job.sumKnownComputeSeconds(nowMicros);
     }
 

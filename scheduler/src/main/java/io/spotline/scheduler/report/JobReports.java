@@ -46,7 +46,7 @@ public final class JobReports {
                 .setStallReason(job.isCommitDecided ? "" : job.stallReason)
                 .setSubmittedEpochSeconds(job.submittedMicros / 1e6)
                 .setWallSeconds(job.getElapsedSeconds(nowMicros))
-                .setComputeSeconds(job.updateComputeSeconds(nowMicros));
+                .setComputeSeconds(job.estimateComputeSeconds(nowMicros));
     }
 
     public static JobReport.Builder createReport(JobRun job, TimeLedger ledger, long nowMicros) {

@@ -140,6 +140,12 @@ public final class Attempt {
                         : 0);
     }
 
+    /** Returns the part of the slot time since the worker's last response, times the cores. */
+    public long measureUnconfirmedMicros(long nowMicros) {
+        long confirmedMicros = getSlotMicros(Math.min(nowMicros, worker.confirmedUntilMicros));
+        return task.stage.demand.coreCount() * (getSlotMicros(nowMicros) - confirmedMicros);
+    }
+
     /** Returns the time since the attempt last started, consumed a record or emitted one. */
     public long measureInactiveMicros(long nowMicros) {
         return nowMicros

@@ -311,10 +311,27 @@ public final class JobRun {
         counters.setRecomputedSeconds(Math.max(0, counters.getRecomputedSeconds() + micros / 1e6));
     }
 
-    /** Returns the slot time of all attempts, the running ones included. It never decreases. */
-    public double updateComputeSeconds(long nowMicros) {
+    /** Returns the slot time of all attempts, the running ones included, as for a final report. */
+    public double estimateComputeSeconds(long nowMicros) {
+        return Math.max(reportedComputeSeconds, sumKnownComputeSeconds(nowMicros));
+    }
+
+    /**
+     * Returns the slot time of all attempts up to their workers' last responses. It never
+     * decreases.
+     */
+    public double updateConfirmedSeconds(long nowMicros) {
+        long unconfirmedMicros =
+                writeOffs.getUnconfirmedMicrosByWorkerId().values().stream().reduce(0L, Long::sum);
+        for (StageRun stage : runningStages) {
+            for (Attempt attempt : stage.attempts) {
+                unconfirmedMicros += attempt.measureUnconfirmedMicros(nowMicros);
+            }
+        }
         reportedComputeSeconds =
-                Math.max(reportedComputeSeconds, sumKnownComputeSeconds(nowMicros));
+                Math.max(
+                        reportedComputeSeconds,
+                        sumKnownComputeSeconds(nowMicros) - unconfirmedMicros / 1e6);
         return reportedComputeSeconds;
     }
 
@@ -335,7 +352,7 @@ public final class JobRun {
     }
 
     /**
-     * Unlike {@link #updateComputeSeconds}, the sum falls when a true time replaces an estimate.
+     * Unlike {@link #updateConfirmedSeconds}, the sum falls when a true time replaces an estimate.
      */
     public double sumKnownComputeSeconds(long nowMicros) {
         long micros = usefulMicros + pieceMicros - reuse.computeMicros;

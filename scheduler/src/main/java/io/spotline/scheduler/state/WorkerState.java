@@ -77,6 +77,13 @@ public final class WorkerState {
     public boolean needsReplacement;
 
     public long lastReportMicros;
+
+    /**
+     * When the worker last responded; the maximum before its first response. Its attempts may have
+     * ended since.
+     */
+    public long confirmedUntilMicros = Long.MAX_VALUE;
+
     public long revocationMicros;
 
     /** When the leader received the worker's revocation notice. */

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.state;
 
+import io.spotline.protocol.message.MetadataRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -14,7 +15,23 @@ public final class WriteOffs {
 
     private final SequencedMap<Long, Long> microsByWorkerId = new LinkedHashMap<>();
 
+    /** The part that follows each worker's last response, and that its return can disprove. */
+    private final SequencedMap<Long, Long> unconfirmedMicrosByWorkerId = new LinkedHashMap<>();
+
     public void addMicros(long workerId, long micros) {
+        addEntry(microsByWorkerId, workerId, micros);
+    }
+
+    public void addUnconfirmedMicros(long workerId, long micros) {
+        addEntry(unconfirmedMicrosByWorkerId, workerId, micros);
+    }
+
+    public Map<Long, Long> getUnconfirmedMicrosByWorkerId() {
+        return unconfirmedMicrosByWorkerId;
+    }
+
+    private static void addEntry(
+            SequencedMap<Long, Long> microsByWorkerId, long workerId, long micros) {
         if (micros > 0) {
             microsByWorkerId.merge(workerId, micros, Long::sum);
         }
@@ -42,6 +59,7 @@ public final class WriteOffs {
      * attempts at its loss and, if it {@code hasMissedTakeover}, its results by the new leader.
      */
     public long takeMicros(long workerId, long adoptedMicros, boolean hasMissedTakeover) {
+        unconfirmedMicrosByWorkerId.remove(workerId);
         Long writtenOffMicros = microsByWorkerId.remove(workerId);
         long ownMicros = writtenOffMicros == null ? 0 : Math.min(writtenOffMicros, adoptedMicros);
         return ownMicros + (hasMissedTakeover ? takeUnknownMicros(adoptedMicros - ownMicros) : 0);
@@ -56,8 +74,10 @@ public final class WriteOffs {
         return microsByWorkerId;
     }
 
-    public void importMicros(Map<Long, Long> recordedMicrosByWorkerId) {
+    public void importMicros(MetadataRecord accounting) {
         microsByWorkerId.clear();
-        microsByWorkerId.putAll(recordedMicrosByWorkerId);
+        microsByWorkerId.putAll(accounting.getWrittenOffMicrosByWorkerIdMap());
+        unconfirmedMicrosByWorkerId.clear();
+        unconfirmedMicrosByWorkerId.putAll(accounting.getUnconfirmedMicrosByWorkerIdMap());
     }
 }

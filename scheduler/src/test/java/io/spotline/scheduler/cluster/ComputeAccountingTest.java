@@ -74,16 +74,39 @@ class ComputeAccountingTest {
         assertThat(cluster.createReport().getRecomputedSeconds()).isLessThan(0.1);
     }
 
-    @Test
-    @ExpectedToFail("The compute time never decreases, and has counted the attempt until the loss.")
-    void removesTheIdleTimeOfASilentWorkerFromTheComputeTime() {
-        // Each report and each accounting record raises the compute time's high-water mark.
+    /** Worker 1 responds for the last time, and times out 3 s later. */
+    private void loseSilentWorker() {
+        cluster.sendHeartbeat(1);
+        cluster.advanceTime(3 * SECOND_MICROS);
         cluster.createReport();
         cluster.removeWorker(1);
+        cluster.advanceTime(3 * SECOND_MICROS);
+    }
 
-        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(17)));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesTheIdleTimeOfASilentWorkerFromTheComputeTime(boolean replacesLeader) {
+        loseSilentWorker();
+        if (replacesLeader) {
+            cluster.replaceLeader();
+            cluster.advanceTime(3 * SECOND_MICROS);
+        }
 
-        assertThat(cluster.createReport().getComputeSeconds()).isCloseTo(17, within(0.1));
+        cluster.registerWorker(cluster.createRegistration(1, 1).addPartitions(createResult(20)));
+
+        assertThat(cluster.createReport().getComputeSeconds()).isCloseTo(20, within(0.1));
+        assertThat(cluster.records)
+                .filteredOn(MetadataRecord::hasAccounting)
+                .map(record -> record.getAccounting().getComputeSeconds())
+                .isSorted()
+                .allMatch(seconds -> seconds < 20.1);
+    }
+
+    @Test
+    void countsTheSilenceOfAWorkerThatDoesNotReturnInTheFinalReport() {
+        loseSilentWorker();
+
+        assertTimes(23, 23);
     }
 
     @Test

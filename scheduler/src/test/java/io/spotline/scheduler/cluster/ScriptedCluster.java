@@ -6,6 +6,8 @@ import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.FleetOrders;
+import io.spotline.protocol.message.FleetReport;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
@@ -86,6 +88,7 @@ final class ScriptedCluster {
     long partitionBytes = 1000;
     private long leaderEpoch = 1;
     boolean hasDefaultPipeBatches;
+    JobOptions jobOptions = JobOptions.getDefaultInstance();
     int priority;
     int minWorkerCount;
     boolean isStoreReachable = true;
@@ -188,7 +191,7 @@ final class ScriptedCluster {
                 JobSubmitted.newBuilder()
                         .setGraph(graph)
                         .setOptions(
-                                JobOptions.newBuilder()
+                                jobOptions.toBuilder()
                                         .setPolicy(policy.getName())
                                         .setMinWorkerCount(minWorkerCount)
                                         .setPriority(priority));
@@ -233,6 +236,10 @@ final class ScriptedCluster {
         WorkerReport.Builder report = WorkerReport.newBuilder();
         List.of(events).forEach(report::addEvents);
         deliverEvent(new SchedulerEvent.WorkerReported(workerId, report.build()));
+    }
+
+    void sendHeartbeat(long workerId) {
+        deliverEvent(new SchedulerEvent.WorkerResponded(workerId));
     }
 
     void startTask(Lease lease) {
@@ -300,6 +307,10 @@ final class ScriptedCluster {
 
     AttemptPage listAttempts(long startMicros) {
         return scheduler.listAttempts(JOB_ID, startMicros, nowMicros);
+    }
+
+    FleetOrders exchangeFleetReport(FleetReport report) {
+        return scheduler.exchangeFleetReport(report, nowMicros);
     }
 
     int getUsableWorkerCount() {
