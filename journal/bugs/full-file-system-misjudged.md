@@ -13,8 +13,16 @@ A worker cannot know how much a failed command needed. So one that needs most of
 The latter is open: `failsOversizedCommandWhileMostOfTheBudgetIsOccupied`. ENOSPC on the engine's own files, which include a command's stdout, never counts.
 A command that hides or translates the error's text still counts as failing.
 
-**Why that case stays open:** with 1 MiB free, `fallocate -l 2M` and `fallocate -l 200M` leave the same status, message and files. The first must stall, so no rule on that evidence can fail the second.
-A timeout would fail both. Once over half of the budget is free again, the oversized command fails its job.
+The former is open too: `stallsWhileALargeValidCommandLacksAQuarterOfTheBudget`.
+
+**No rule fixes both.** Let F be the most free space of any worker, and B > F the largest budget. One command appends B bytes to a file, and another B + 1. Both make the same system calls
+until ENOSPC at F bytes, on every retry. With 1 MiB free, `head -c 2M` and `head -c 200M` had the same status, message and file. So a rule or timeout that ever fails the oversized
+job fails the valid one. Once over half of every budget is free again, the oversized command fails its job. Two partial fixes were examined:
+
+- **`RLIMIT_FSIZE` at the budget.** In a trial, it distinguished `fallocate -l 200M` (SIGXFSZ) from `-l 2M` (ENOSPC), which is what the test needs. It did not distinguish the appending commands,
+  and it killed a valid one that creates a sparse file.
+- **Not awaiting an occupied worker, if the task has failed on a free one.** With one worker of each kind, `dd`, a slow writer and a large stdout already fail their jobs, because
+  their files are measured above the budget. Only `fallocate` stalls. Its error equals that of a valid command whose `/tmp` is full on that one worker, which must not fail a job.
 
 **An exhausted quota,** a lead of an independent tester (a model), counted as an ordinary I/O error, which fails a job. EDQUOT is now treated as ENOSPC; see `TaskFailuresTest`. It was not tried on a real quota.
 The free space shows a project quota, but no user's quota, so a command that exceeds the latter still counts as failing.

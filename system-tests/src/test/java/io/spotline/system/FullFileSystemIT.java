@@ -124,15 +124,27 @@ class FullFileSystemIT extends WorkerFaultFixture {
 
         String jobId = submitCommand("fallocate -l 200M scratch");
 
-        assertThat(
-                        cluster.awaitReport(
-                                        jobId,
-                                        "the job fails or stalls",
-                                        job ->
-                                                List.of(JobStates.FAILED, JobStates.STALLED)
-                                                        .contains(job.getState()))
-                                .getState())
-                .isEqualTo(JobStates.FAILED);
+        assertThat(awaitFailureOrStall(jobId)).isEqualTo(JobStates.FAILED);
+    }
+
+    @Test
+    @ExpectedToFail("A worker does not know how many bytes a failed command required")
+    void stallsWhileALargeValidCommandLacksAQuarterOfTheBudget() throws Exception {
+        Files.write(fillFileSystem(), new byte[FILE_SYSTEM_BYTES / 4]);
+
+        String jobId = submitCommand("fallocate -l 52M scratch && exec cat");
+
+        assertThat(awaitFailureOrStall(jobId)).isEqualTo(JobStates.STALLED);
+    }
+
+    private String awaitFailureOrStall(String jobId) throws Exception {
+        return cluster.awaitReport(
+                        jobId,
+                        "the job fails or stalls",
+                        job ->
+                                List.of(JobStates.FAILED, JobStates.STALLED)
+                                        .contains(job.getState()))
+                .getState();
     }
 
     @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job fails only on evidence against itself, and otherwise stalls with the reason. */
 class FailureRuleTest {
@@ -104,6 +105,17 @@ class FailureRuleTest {
         cluster.failEveryLease(createFailure(FAILURE_KIND_TASK, "bwa: not found"), 1);
 
         assertThat(cluster.findFailure().orElseThrow().getAttemptCount()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail("The only worker may be misconfigured, so the job awaits the replacement")
+    void failsAtTheThirdErrorWhileAWorkerIsExpected() {
+        startJob(2, 1);
+        cluster.removeWorker(2);
+
+        cluster.failEveryLease(createFailure(FAILURE_KIND_TASK, "bwa: not found"), 1);
+
+        assertThat(cluster.findFailure()).isPresent();
     }
 
     @Test
