@@ -21,9 +21,13 @@ import java.util.function.ObjIntConsumer;
  * See journal/large-lookups.md.
  *
  * @param emitKeys emits every key that the lookup may request for a record
+ * @param usesOnlyKeys whether only the existence of a key matters, as for a semi or anti join
  */
 public record PartitionedLookup<T, K, V>(
-        KeyDefinition<K, V> tableKey, FlatMapFunction<T, K> emitKeys) {
+        KeyDefinition<K, V> tableKey, FlatMapFunction<T, K> emitKeys, boolean usesOnlyKeys) {
+    // The rebuilt responses of an earlier plan must keep their digests.
+    private static final int MIN_SINGLE_ROW_PLAN_VERSION = 4;
+
     // Constants instead of the memory budget, because they affect the bytes of the requests.
     private static final int MAX_RECENT_KEY_COUNT = 1 << 16;
     private static final int MAX_RECENT_KEY_BYTES = 4 << 20;
@@ -88,6 +92,8 @@ public record PartitionedLookup<T, K, V>(
                             Codecs.getCodec(Integer.class));
             KeyedInput<K, V> rows = KeyedInput.openInput(sources, 1, tableKey);
             boolean reportsAbsentKeys = ResponseCodec.isUsedBy(context.task());
+            boolean sendsFirstRowOnly =
+                    usesOnlyKeys && context.task().getPlanVersion() >= MIN_SINGLE_ROW_PLAN_VERSION;
             Codec<V> rowCodec = Codecs.getCodec(tableKey.recordType());
             Encoder<Object> encoder =
                     reportsAbsentKeys
@@ -115,6 +121,9 @@ public record PartitionedLookup<T, K, V>(
                     if (hasRows) {
                         while (rows.nextValue()) {
                             emitResponse.accept(rows.decodeValue(), taskCount);
+                            if (sendsFirstRowOnly) {
+                                break;
+                            }
                         }
                     } else if (reportsAbsentKeys) {
                         emitResponse.accept(

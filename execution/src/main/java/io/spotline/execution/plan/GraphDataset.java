@@ -136,7 +136,10 @@ final class GraphDataset<T> implements Dataset<T> {
             LookupFunction<T, K, V, R> function) {
         GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
         PartitionedLookup<T, K, V> lookup =
-                new PartitionedLookup<>(keyedTable.key, UncountedFunctions.wrapEmitKeys(emitKeys));
+                new PartitionedLookup<>(
+                        keyedTable.key,
+                        UncountedFunctions.wrapEmitKeys(emitKeys),
+                        /* usesOnlyKeys= */ false);
         return addBroadcast(
                         "flatMapWithLookup (declared keys)",
                         keyedTable,

@@ -239,7 +239,8 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                             BroadcastOperators.createJoin(key, right.key, join),
                             new PartitionedLookup<T, K, U>(
                                     right.key,
-                                    (record, keys) -> keys.emit(key.getKey().apply(record))))
+                                    (record, keys) -> keys.emit(key.getKey().apply(record)),
+                                    join.usesOnlyRightKeys()))
                     .addFunctions(shuffle.functions.toArray());
         }
         JoinReader<K, T, U, R> reader = new JoinReader<>(key, right.key, join);

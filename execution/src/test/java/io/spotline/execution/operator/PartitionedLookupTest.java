@@ -22,6 +22,7 @@ import io.spotline.execution.TestJobs.Result;
 import io.spotline.execution.operator.OperatorFixtures.KeyKind;
 import io.spotline.execution.operator.OperatorFixtures.Row;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskSpec;
 import java.lang.foreign.MemorySegment;
@@ -36,9 +37,12 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares partitioned tables with broadcast ones. */
 class PartitionedLookupTest {
+    private static final long FREQUENT_ROW_COUNT = 200;
+
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)
     void joinsGiveTheSameLinesInTheSameOrder(@ForAll long seed, @ForAll KeyKind kind)
             throws Exception {
@@ -134,6 +138,48 @@ class PartitionedLookupTest {
 
         assertThat(runJob(limitBroadcast(job, 0), LARGE_BUDGET).getLines("matches"))
                 .containsExactly("0", "1", "2", "0", "1", "2", "0", "1", "2", "0", "1", "2");
+    }
+
+    @Test
+    void sendsOneRowOfAKeyToASemiOrAntiJoin() throws Exception {
+        Job job =
+                pipeline -> {
+                    KeyedDataset<Long, Long> left =
+                            pipeline.range(100).keyByLong(index -> index % 2);
+                    KeyedDataset<Long, Long> table = createFrequentKey(pipeline).broadcast();
+                    left.semiJoin(table).writeTsv("semi");
+                    left.antiJoin(table).writeTsv("anti");
+                };
+
+        assertThat(checkBothPaths(job).outputs().values()).map(List::size).containsExactly(50, 50);
+        assertThat(findMaxRecordCount(job)).isLessThanOrEqualTo(FREQUENT_ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail("One task writes all rows of a key once for each task that requests it")
+    void boundsTheResponsesOfOneTaskForAFrequentKey() throws Exception {
+        Job job =
+                pipeline ->
+                        pipeline.range(100)
+                                .flatMapWithLookup(
+                                        createFrequentKey(pipeline),
+                                        (_, keys) -> keys.emit(0L),
+                                        Long.class,
+                                        (_, table, output) -> output.emit(table.getFirst(0L)))
+                                .writeTsv("rows");
+
+        assertThat(findMaxRecordCount(job)).isLessThanOrEqualTo(10 * FREQUENT_ROW_COUNT);
+    }
+
+    private static KeyedDataset<Long, Long> createFrequentKey(Pipeline pipeline) {
+        return pipeline.range(FREQUENT_ROW_COUNT).keyByLong(_ -> 0);
+    }
+
+    private static long findMaxRecordCount(Job job) throws Exception {
+        return runJob(limitBroadcast(job, 0), LARGE_BUDGET).partitions().stream()
+                .mapToLong(PartitionInfo::getRecordCount)
+                .max()
+                .orElseThrow();
     }
 
     @Test
