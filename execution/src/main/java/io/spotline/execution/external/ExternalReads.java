@@ -40,12 +40,13 @@ public final class ExternalReads {
             Pattern.compile(
                     "(ch\\.qos\\.logback|org\\.(slf4j|apache\\.(log4j|logging|commons\\.logging)))\\.");
 
-    private record Read(String readerName, String valueName) {}
+    private record Read(String readerName, String valueName, boolean isFromTask) {}
 
     private final Set<Read> reads = ConcurrentHashMap.newKeySet();
     private final Map<String, Map<String, Long>> firstDigestsByName = new ConcurrentHashMap<>();
     private final AtomicLong digestedBytes = new AtomicLong();
     private final String resourceUrlPrefix;
+    private volatile boolean hasStartedTask;
 
     public ExternalReads(URL jarUrl) {
         resourceUrlPrefix = "jar:" + jarUrl + "!/";
@@ -82,15 +83,23 @@ public final class ExternalReads {
         }
     }
 
+    /** Later reads are those of tasks, and not of the job's definition. */
+    public void recordTaskStart() {
+        hasStartedTask = true;
+    }
+
     /**
      * Returns the digests of what the selected readers have read; unproven if it has changed since.
+     * Includes the reads of all tasks, because one can have filled a cache, so that a selected
+     * reader never ran.
      */
     public Map<String, Long> digestReads(Predicate<String> isSelectedReader) {
         List<String> names =
                 reads.stream()
                         .filter(
                                 read ->
-                                        read.readerName().equals(ANY_READER)
+                                        read.isFromTask()
+                                                || read.readerName().equals(ANY_READER)
                                                 || isSelectedReader.test(read.readerName()))
                         .map(Read::valueName)
                         .distinct()
@@ -132,7 +141,7 @@ public final class ExternalReads {
     }
 
     private void recordValue(String readerName, String valueName) {
-        if (reads.contains(new Read(readerName, valueName))) {
+        if (reads.contains(new Read(readerName, valueName, hasStartedTask))) {
             return;
         }
         String recordedName =
@@ -141,7 +150,7 @@ public final class ExternalReads {
                         ? valueName
                         : UNPROVEN_NAME;
         firstDigestsByName.computeIfAbsent(recordedName, this::digestValue);
-        reads.add(new Read(readerName, recordedName));
+        reads.add(new Read(readerName, recordedName, hasStartedTask));
     }
 
     private Map<String, Long> digestValue(String name) {

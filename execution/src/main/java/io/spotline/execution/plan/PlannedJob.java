@@ -269,6 +269,9 @@ public final class PlannedJob implements LoadedJob {
                         task,
                         environment,
                         broadcastCache);
+        if (classLoader instanceof ReadProbes.Loader loader) {
+            loader.getExternalReads().recordTaskStart();
+        }
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
             context.runWithSideOutput(

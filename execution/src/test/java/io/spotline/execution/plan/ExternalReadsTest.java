@@ -137,12 +137,41 @@ class ExternalReadsTest {
         assertThat(recordReads(body)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Files.readString(Path.of(FILE))",
+                "com.vendor.library.Library.readFile(FILE)"
+            })
+    void cachedReadCountsForAStageWhoseOwnLoaderNeverRuns(String secondLoader) throws Exception {
+        String definition =
+                """
+                var cache = new java.util.concurrent.ConcurrentHashMap<String, String>();
+                pipeline.range(1).map(String.class, _ -> cache.computeIfAbsent(FILE, _ -> Cache.getText())).repartition()
+                        .writeText("out", _ -> cache.computeIfAbsent(FILE, _ -> callUnchecked(() -> %s)));
+                """
+                        .formatted(secondLoader);
+
+        assertThat(runJob(definition)).map(Map::size).containsExactly(1, 1);
+    }
+
     @Test
-    void cachedReadCountsForExactlyTheStagesThatCanReachIt() throws Exception {
+    void readOfTheDefinitionDoesNotCountForAStageThatCannotReachIt() throws Exception {
+        String definition =
+                """
+                new File(FILE).getParentFile().list();
+                pipeline.range(1).writeText("out", _ -> "" + com.vendor.library.Library.getValue());
+                """;
+
+        assertThat(runJob(definition)).containsExactly(Map.of());
+    }
+
+    @Test
+    void cachedReadCountsOnlyForStagesThatCanRead() throws Exception {
         String definition =
                 """
                 pipeline.range(1).map(String.class, _ -> Cache.getText()).repartition()
-                        .map(Long.class, _ -> com.vendor.library.Library.getValue()).repartition()
+                        .map(Long.class, _ -> 1L).repartition()
                         .writeText("out", _ -> Cache.getText());
                 """;
 
