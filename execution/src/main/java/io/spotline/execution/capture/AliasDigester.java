@@ -7,6 +7,8 @@ import io.spotline.execution.capture.ValueShapes.Kind;
 import io.spotline.execution.capture.ValueShapes.Shape;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -49,51 +51,112 @@ final class AliasDigester {
             this.object = object;
             this.depth = depth;
         }
+
+        Vertex createCopy() {
+            Vertex copy = new Vertex(object, depth);
+            copy.label = label;
+            copy.referenceSum = referenceSum;
+            return copy;
+        }
+
+        boolean hasEqualState(@Nullable Vertex other) {
+            return other != null
+                    && depth == other.depth
+                    && label == other.label
+                    && referenceSum == other.referenceSum;
+        }
     }
 
     private final ValueDigester digester;
     private final IdentityHashMap<Object, Vertex> verticesByObject = new IdentityHashMap<>();
     private final Deque<Vertex> pendingVertices = new ArrayDeque<>();
 
-    private AliasDigester(ValueDigester digester) {
+    private final List<Vertex> lambdas = new ArrayList<>();
+    // The pending vertices as they were after the lambdas among the roots.
+    private final List<Vertex> frontier = new ArrayList<>();
+    // The sum over all other vertices, if the traversal has ended and none refers to the lambdas.
+    private OptionalLong remainderDigest = OptionalLong.empty();
+
+    AliasDigester(ValueDigester digester) {
         this.digester = digester;
     }
 
     /**
      * Empty if {@code roots} reach over {@link #MAX_OBJECT_COUNT} objects, or reading one throws.
+     * Call once. {@code previous} changes no result, but saves the traversal of the same captured
+     * values.
      */
-    static OptionalLong digestAliasing(
-            ValueDigester digester, List<? extends @Nullable Object> roots) {
+    OptionalLong digestAliasing(
+            List<? extends @Nullable Object> roots, @Nullable AliasDigester previous) {
         try {
-            return new AliasDigester(digester).traverseGraph(roots.iterator());
+            return traverseGraph(roots.iterator(), previous);
         } catch (RuntimeException | LinkageError | StackOverflowError _) {
             // A collection can change concurrently.
             return OptionalLong.empty();
         }
     }
 
-    private OptionalLong traverseGraph(Iterator<?> roots) {
+    boolean isReusable() {
+        return remainderDigest.isPresent();
+    }
+
+    private OptionalLong traverseGraph(Iterator<?> roots, @Nullable AliasDigester previous) {
         addReferences(roots, true, 0, 0);
+        pendingVertices.stream()
+                .filter(vertex -> vertex.object.getClass().isHidden())
+                .forEach(lambdas::add);
+        pendingVertices.removeIf(vertex -> vertex.object.getClass().isHidden());
+        lambdas.forEach(this::addComponents);
+        long lambdaDigest = sumHashes(lambdas);
+        if (previous != null && hasSameRemainder(previous)) {
+            return OptionalLong.of(lambdaDigest + previous.remainderDigest.orElseThrow());
+        }
+        pendingVertices.forEach(vertex -> frontier.add(vertex.createCopy()));
         for (Vertex vertex; (vertex = pendingVertices.poll()) != null; ) {
             if (exceedsLimit()) {
                 return OptionalLong.empty();
             }
-            Shape shape = digester.shapes.getShape(vertex.object.getClass());
-            if (shape.kind() != Kind.PRIMITIVE_ARRAY) {
-                addReferences(
-                        digester.shapes.listComponents(vertex.object, shape).iterator(),
-                        true,
-                        vertex.label,
-                        vertex.depth + 1);
-            }
+            addComponents(vertex);
         }
-        return OptionalLong.of(
-                verticesByObject.values().stream()
-                        .mapToLong(
+        long digest = sumHashes(verticesByObject.values());
+        if (sumHashes(lambdas) == lambdaDigest && !frontier.isEmpty()) {
+            remainderDigest = OptionalLong.of(digest - lambdaDigest);
+        }
+        return OptionalLong.of(digest);
+    }
+
+    private boolean hasSameRemainder(AliasDigester previous) {
+        return previous.isReusable()
+                && previous.verticesByObject.size() + lambdas.size() <= MAX_OBJECT_COUNT
+                && lambdas.stream()
+                        .noneMatch(
                                 vertex ->
-                                        HASHER.hashLongLongToLong(
-                                                vertex.label, vertex.referenceSum))
-                        .sum());
+                                        previous.verticesByObject.containsKey(vertex.object)
+                                                && !previous.lambdas.contains(
+                                                        previous.verticesByObject.get(
+                                                                vertex.object)))
+                && previous.frontier.size() == pendingVertices.size()
+                && previous.frontier.stream()
+                        .allMatch(
+                                vertex ->
+                                        vertex.hasEqualState(verticesByObject.get(vertex.object)));
+    }
+
+    private void addComponents(Vertex vertex) {
+        Shape shape = digester.shapes.getShape(vertex.object.getClass());
+        if (shape.kind() != Kind.PRIMITIVE_ARRAY) {
+            addReferences(
+                    digester.shapes.listComponents(vertex.object, shape).iterator(),
+                    true,
+                    vertex.label,
+                    vertex.depth + 1);
+        }
+    }
+
+    private static long sumHashes(Collection<Vertex> vertices) {
+        return vertices.stream()
+                .mapToLong(vertex -> HASHER.hashLongLongToLong(vertex.label, vertex.referenceSum))
+                .sum();
     }
 
     private boolean exceedsLimit() {

@@ -42,6 +42,7 @@ public final class OperatorIdentifier {
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
     private final List<@Nullable Object> stageRoots = new ArrayList<>();
     private @Nullable Code pluginCode;
+    private @Nullable AliasDigester previousTraversal;
 
     /** {@code operators} are all those of the job, whose {@code define} has returned. */
     public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators) {
@@ -74,7 +75,12 @@ public final class OperatorIdentifier {
     public OptionalLong digestAliasing() {
         List<@Nullable Object> roots = new ArrayList<>(stageRoots);
         stageRoots.clear();
-        return AliasDigester.digestAliasing(digester, roots);
+        AliasDigester traversal = new AliasDigester(digester);
+        OptionalLong digest = traversal.digestAliasing(roots, previousTraversal);
+        if (traversal.isReusable()) {
+            previousTraversal = traversal;
+        }
+        return digest;
     }
 
     /** Call for each operator of each stage, in their order. */
