@@ -49,7 +49,7 @@ only by a race of six leaders.
 A blocking socket has no write timeout and ignores interrupts on platform threads, so an upload to a stopped store would block
 forever. Each attempt runs on a virtual thread, whose interruption closes the socket, and the caller watches its progress. A fixed
 timeout cannot tell a dead store from a throttled one: at 10 KB/s per upload, the socket buffers alone take minutes to drain. A
-silent upload therefore sends a HEAD, and keeps waiting while that is answered.
+silent upload therefore sends a HEAD, and keeps waiting while that is answered, [from its second attempt](bugs/lost-put-reply-blocks-cluster.md).
 
 ## CPU per GB
 

@@ -29,6 +29,9 @@ final class S3Requests {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long MAX_BACKOFF_MILLIS = 2_000;
     private static final int MAX_PROBE_COUNT = 30;
+    private static final int MIN_UPLOAD_PROBE_COUNT = 2;
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1024;
+    private static final Duration SLOW_STORE_DURATION = Duration.ofMinutes(10);
     // Long enough for a credentials endpoint to restart, or for a provider to refresh a token.
     private static final Duration CREDENTIALS_RETRY_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration REFUSAL_RETRY_TIMEOUT = Duration.ofMillis(500);
@@ -56,15 +59,22 @@ final class S3Requests {
     static final class Progress {
         private volatile long lastActivityNanos = System.nanoTime();
         private volatile boolean canStallLonger;
+        private volatile long uploadLength = -1;
         private volatile boolean hasCredentials;
 
         void recordActivity() {
             lastActivityNanos = System.nanoTime();
         }
 
+        /** Records progress in sending a body of {@code length} bytes in total. */
+        void recordUploadActivity(long length) {
+            uploadLength = length;
+            recordActivity();
+        }
+
         /**
-         * Extends the stall timeout for as long as the store answers other requests. A throttled
-         * store can take minutes to drain the socket buffers of an upload.
+         * Extends the stall timeout while the store answers other requests, for a request that it
+         * can take minutes to process.
          */
         void allowLongStall() {
             canStallLonger = true;
@@ -87,6 +97,9 @@ final class S3Requests {
     private final AwsCredentialsProvider credentials;
     private final S3Config config;
 
+    /** Is in the future if an upload has recently succeeded after an extension of its timeout. */
+    private volatile long slowStoreEndNanos = System.nanoTime();
+
     S3Requests(S3Client client, AwsCredentialsProvider credentials, S3Config config) {
         this.credentials = credentials;
         this.client = client;
@@ -100,7 +113,7 @@ final class S3Requests {
         try {
             for (int attemptIndex = 0; ; attemptIndex++) {
                 try {
-                    return sendOnce(uri, request);
+                    return sendAttempt(uri, request, attemptIndex > 0);
                 } catch (IOException | UncheckedIOException | SdkException e) {
                     Retry retry = classifyFailure(uri, e);
                     if (attemptIndex == 0) {
@@ -122,6 +135,11 @@ final class S3Requests {
 
     /** Makes one attempt, and throws its exception untranslated. */
     <T> T sendOnce(String uri, Request<T> request) throws IOException, InterruptedException {
+        return sendAttempt(uri, request, /* isRetry= */ false);
+    }
+
+    private <T> T sendAttempt(String uri, Request<T> request, boolean isRetry)
+            throws IOException, InterruptedException {
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
@@ -134,7 +152,7 @@ final class S3Requests {
                         });
         Thread.startVirtualThread(task);
         try {
-            return awaitResult(uri, task, progress);
+            return awaitResult(uri, task, progress, isRetry);
         } catch (ExecutionException e) {
             throw ParallelTransfers.unwrapFailure(e);
         } finally {
@@ -152,25 +170,31 @@ final class S3Requests {
         }
     }
 
-    private <T> T awaitResult(String uri, FutureTask<T> task, Progress progress)
+    private <T> T awaitResult(String uri, FutureTask<T> task, Progress progress, boolean isRetry)
             throws IOException, InterruptedException, ExecutionException {
         long stallNanos = config.stallTimeout().toNanos();
         long observedActivityNanos = progress.lastActivityNanos;
         long startNanos = observedActivityNanos;
         int probeCount = 0;
+        boolean isExtended = false;
         while (true) {
             try {
-                return task.get(startNanos + stallNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                T result =
+                        task.get(startNanos + stallNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                if (isExtended && progress.uploadLength >= 0) {
+                    slowStoreEndNanos = System.nanoTime() + SLOW_STORE_DURATION.toNanos();
+                }
+                return result;
             } catch (TimeoutException _) {
                 if (progress.lastActivityNanos != observedActivityNanos) {
                     observedActivityNanos = progress.lastActivityNanos;
                     startNanos = observedActivityNanos;
                     probeCount = 0;
-                } else if (progress.canStallLonger
-                        && probeCount < MAX_PROBE_COUNT
+                } else if (probeCount < computeProbeLimit(progress, isRetry)
                         && isStoreResponding(uri)) {
                     startNanos = System.nanoTime();
                     probeCount++;
+                    isExtended = true;
                 } else {
                     var timeout =
                             new SocketTimeoutException(
@@ -179,6 +203,25 @@ final class S3Requests {
                 }
             }
         }
+    }
+
+    /**
+     * Returns how often the stall timeout may be extended. A throttled store can take minutes to
+     * drain the socket buffers of an upload, which only a retry can distinguish from a lost reply.
+     */
+    private long computeProbeLimit(Progress progress, boolean isRetry) {
+        if (progress.canStallLonger) {
+            return MAX_PROBE_COUNT;
+        }
+        boolean isStoreSlow = slowStoreEndNanos - System.nanoTime() > 0;
+        if (progress.uploadLength < 0 || !(isRetry || isStoreSlow)) {
+            return 0;
+        }
+        Duration transferTime =
+                Duration.ofSeconds(progress.uploadLength / MIN_UPLOAD_BYTES_PER_SECOND);
+        return Math.min(
+                MAX_PROBE_COUNT,
+                MIN_UPLOAD_PROBE_COUNT + transferTime.dividedBy(config.stallTimeout()));
     }
 
     private boolean isStoreResponding(String uri) throws InterruptedException {

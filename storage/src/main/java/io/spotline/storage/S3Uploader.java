@@ -60,7 +60,7 @@ final class S3Uploader {
 
         RequestBody createRequestBody(S3Requests.Progress progress) {
             return RequestBody.fromContentProvider(
-                    () -> new ProgressStream(streamFactory.get(), progress),
+                    () -> new ProgressStream(streamFactory.get(), length, progress),
                     length,
                     "application/octet-stream");
         }
@@ -307,17 +307,18 @@ final class S3Uploader {
     }
 
     private static final class ProgressStream extends FilterInputStream {
+        private final long bodyLength;
         private final S3Requests.Progress progress;
 
-        ProgressStream(InputStream input, S3Requests.Progress progress) {
+        ProgressStream(InputStream input, long bodyLength, S3Requests.Progress progress) {
             super(input);
+            this.bodyLength = bodyLength;
             this.progress = progress;
         }
 
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
-            progress.allowLongStall();
-            progress.recordActivity();
+            progress.recordUploadActivity(bodyLength);
             return in.read(buffer, offset, length);
         }
     }

@@ -223,7 +223,8 @@ class StoreFaultTest extends StoreServerFixture {
 
     @Test
     void waitsForASlowUploadWhileTheStoreResponds() throws Exception {
-        faults.addRule(createRule("PUT", "object", Action.HOLD_BEFORE));
+        faults.addRule(
+                createRule("PUT", "object", Action.HOLD_BEFORE).withCount(Integer.MAX_VALUE));
         try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(2), Duration.ZERO)) {
             assertThat(client.findObject(URI_TEXT)).isEmpty();
             Future<Boolean> upload = startTask(() -> client.putIfAbsent(URI_TEXT, new byte[10]));

@@ -1,0 +1,74 @@
+package io.spotline.testbed.store;
+
+import static io.spotline.testbed.store.FaultRule.createRule;
+import static io.spotline.testbed.store.StoreFixtures.generateBytes;
+import static io.spotline.testbed.store.StoreFixtures.startTask;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.StoreUnavailableException;
+import io.spotline.testbed.store.FaultRule.Action;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Uploads without a reply, to a store that answers other requests. */
+class StalledUploadTest extends StoreServerFixture {
+    private static final String URI_TEXT = "s3://data/object";
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
+    @ParameterizedTest
+    @CsvSource({"HOLD_AFTER, 10", "HOLD_BEFORE, 10", "HOLD_AFTER, 1000000"})
+    void repeatsAConditionalPutWithoutExtendingItsTimeout(Action action, int length)
+            throws Exception {
+        byte[] content = generateBytes(length);
+        RecordingGuard guard = new RecordingGuard();
+        try (ObjectStore client = createStoreWithTimeouts(STALL_TIMEOUT, StoreFixtures.TIMEOUT)) {
+            faults.addRule(createRule("PUT", "object", action));
+            assertThat(client.putIfAbsent(URI_TEXT, content, guard)).isTrue();
+            // Under load, the repetition itself can need an extension.
+            assertThat(readRequestLog("HEAD_BUCKET")).hasSizeLessThan(5);
+            assertThat(guard.events).containsExactly("attempt");
+
+            faults.addRule(createRule("PUT", "object", Action.HOLD_BEFORE));
+            assertThat(client.putIfAbsent(URI_TEXT, new byte[1])).isFalse();
+        }
+        assertThat(store.readBytes(URI_TEXT)).isEqualTo(content);
+    }
+
+    @Test
+    void reportsAnUnavailableStoreIfNoSmallPutGetsAReply() throws Exception {
+        faults.addRule(
+                createRule("PUT", "object", Action.HOLD_BEFORE).withCount(Integer.MAX_VALUE));
+        try (ObjectStore client = createStoreWithTimeouts(Duration.ofMillis(500), Duration.ZERO)) {
+            assertThatThrownBy(() -> client.putBytes(URI_TEXT, new byte[10]))
+                    .isInstanceOf(StoreUnavailableException.class);
+        }
+        assertThat(readRequestLog("HEAD_BUCKET")).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void repeatsOnlyTheFirstUploadToASlowStore() throws Exception {
+        byte[] content = generateBytes(100_000);
+        try (ObjectStore client = createStoreWithTimeouts(STALL_TIMEOUT, Duration.ZERO)) {
+            faults.addRule(createRule("PUT", "object", Action.HOLD_BEFORE).withCount(3));
+            faults.addRule(
+                    createRule("PUT", "object", Action.SLOW_DOWN).withCount(Integer.MAX_VALUE));
+            assertThat(client.findObject(URI_TEXT)).isEmpty();
+            for (int probeCount : new int[] {3, 4}) {
+                Future<Boolean> upload = startTask(() -> client.putIfAbsent(URI_TEXT, content));
+                waitUntil(
+                        "the client has sent probeCount=" + probeCount,
+                        () ->
+                                upload.isDone()
+                                        || readRequestLog("HEAD_BUCKET").size() >= probeCount);
+                faults.releaseAllRequests();
+                assertThat(upload.get()).isTrue();
+            }
+        }
+    }
+}
