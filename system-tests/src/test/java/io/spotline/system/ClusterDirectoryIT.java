@@ -73,7 +73,11 @@ class ClusterDirectoryIT {
     void keepsOptionsOfTheLastSuccessfulStart() throws Exception {
         Path input = Files.createDirectory(directory.resolve("input"));
         Files.writeString(input.resolve("reads.txt"), "a\n");
-        startCluster("--store-option=--serve=reads=" + input, "--min-workers=2").expectExitCode(0);
+        startCluster(
+                        "--store-option=--serve=reads=" + input,
+                        "--min-workers=2",
+                        "--worker-memory=512m")
+                .expectExitCode(0);
         launcher.checkCommand("cluster", "down");
         assertThat(startCluster("--store-option=--unknown").exitCode()).isNotZero();
 
@@ -83,7 +87,18 @@ class ClusterDirectoryIT {
         assertThat(directory.resolve("cluster/cluster.json")).content().contains(input.toString());
 
         launcher.checkCommand("cluster", "down");
-        launcher.checkCommand("cluster", "up", "--store-option=");
+        assertThat(
+                        launcher.checkCommand(
+                                        "cluster",
+                                        "up",
+                                        "--store-option=",
+                                        "--store=",
+                                        "--min-workers=",
+                                        "--worker-memory",
+                                        "")
+                                .output())
+                .contains("--workers=0")
+                .doesNotContain("--store", "--min-workers", "--worker-memory");
         assertThat(directory.resolve("cluster/cluster.json"))
                 .content()
                 .doesNotContain(input.toString());

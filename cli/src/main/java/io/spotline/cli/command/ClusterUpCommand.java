@@ -18,13 +18,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Stack;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -32,6 +37,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
+        preprocessor = ClusterUpCommand.EmptyValueExtractor.class,
         description =
                 "Starts a store, coordinators and workers on this machine, in the background. Options that are not given keep their values from the previous start.")
 final class ClusterUpCommand implements Callable<Integer> {
@@ -94,6 +100,34 @@ final class ClusterUpCommand implements Callable<Integer> {
                     "With --autoscale, allows this many further workers when the others would miss a deadline. Default: 0.")
     private int maxOnDemandCount;
 
+    private final List<String> removedOptionNames = new ArrayList<>();
+
+    /** Takes the options with an empty value from the arguments, before their type conversion. */
+    static final class EmptyValueExtractor implements IParameterPreprocessor {
+        @Override
+        public boolean preprocess(
+                Stack<String> arguments,
+                CommandSpec command,
+                @Nullable ArgSpec argumentSpec,
+                Map<String, Object> info) {
+            List<String> orderedArguments = arguments.reversed();
+            for (OptionSpec option : command.options()) {
+                String name = option.longestName();
+                if (name.equals("--cluster")) {
+                    continue;
+                }
+                for (List<String> tokens : List.of(List.of(name + "="), List.of(name, ""))) {
+                    int index;
+                    while ((index = Collections.indexOfSubList(orderedArguments, tokens)) >= 0) {
+                        orderedArguments.subList(index, index + tokens.size()).clear();
+                        ((ClusterUpCommand) command.userObject()).removedOptionNames.add(name);
+                    }
+                }
+            }
+            return false;
+        }
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Path directory = clusterOption.getDirectory();
@@ -108,6 +142,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     /** A given option replaces all saved values of its name; an empty value only removes them. */
     private List<String> mergeOptions(List<String> savedOptions) {
         List<String> options = new ArrayList<>(savedOptions);
+        removedOptionNames.forEach(name -> options.removeIf(saved -> saved.startsWith(name + "=")));
         for (OptionSpec option :
                 Objects.requireNonNull(spec).commandLine().getParseResult().matchedOptionsSet()) {
             String prefix = option.longestName() + "=";
@@ -120,10 +155,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                                 List.of(StorageUris.resolveUri(option.getValue(), Path.of("")));
                         default -> option.originalStringValues();
                     };
-            values.stream()
-                    .filter(value -> !value.isEmpty())
-                    .map(prefix::concat)
-                    .forEach(options::add);
+            values.stream().map(prefix::concat).forEach(options::add);
         }
         return options;
     }
