@@ -140,6 +140,10 @@ public final class FleetController {
             if (ledger.hasFailedStart(pool.name, nowSeconds)) {
                 pool.recordLaunch("a machine's worker did not register in time", nowSeconds);
             }
+            if (ledger.hasAbandonedOrder(pool.name)) {
+                pool.recordLaunch(
+                        "a repeated order got no result; see the driver's log", nowSeconds);
+            }
         }
         return ledger.deliverOrders(nowSeconds);
     }
@@ -235,11 +239,20 @@ public final class FleetController {
                                                 pool,
                                                 workerCountsByPool.getOrDefault(pool.name, 0)))
                         .toList();
+        List<Share> withdrawnShares =
+                ledger.listPools().stream()
+                        .filter(name -> !poolsByName.containsKey(name))
+                        .map(
+                                name ->
+                                        createWithdrawnShare(
+                                                name, workerCountsByPool.getOrDefault(name, 0)))
+                        .toList();
+        int withdrawnCount = withdrawnShares.stream().mapToInt(share -> share.workerCount).sum();
         workerCountsByPool.keySet().removeAll(poolsByName.keySet());
         workerCountsByPool.keySet().removeAll(ledger.listPools());
         int unmanagedCount = workerCountsByPool.values().stream().mapToInt(count -> count).sum();
-        Demand demand = computeDemand(usableCount, minCount, unmanagedCount);
-        PoolAllocator.allocateWorkers(shares, demand);
+        Demand demand = computeDemand(usableCount, minCount, unmanagedCount, withdrawnCount);
+        PoolAllocator.allocateWorkers(shares, withdrawnShares, demand);
         orderLaunches(false, config.maxWorkerCount());
         orderLaunches(true, config.maxOnDemandCount());
         proposeState();
@@ -255,8 +268,7 @@ public final class FleetController {
             return Map.of();
         }
         Map<String, Integer> targetsByPool = new TreeMap<>();
-        // The machines of a pool that the driver no longer offers would otherwise run forever.
-        ledger.listPools().forEach(pool -> targetsByPool.put(pool, 0));
+        withdrawnShares.forEach(share -> targetsByPool.put(share.pool.name, share.keptCount));
         for (Share share : shares) {
             targetsByPool.put(share.pool.name, Math.min(share.keptCount, share.workerCount));
         }
@@ -280,7 +292,14 @@ public final class FleetController {
                 orderedCount == 0 && pool.allowsLaunch(nowSeconds));
     }
 
-    private Demand computeDemand(int usableCount, int minCount, int unmanagedCount) {
+    private Share createWithdrawnShare(String poolName, int workerCount) {
+        PoolOffer offer = PoolOffer.newBuilder().setPool(poolName).build();
+        Pool pool = new Pool(offer, PriceLevel.getDefaultInstance(), startupSeconds);
+        return new Share(pool, 1, workerCount, 0, 0, /* allowsOrder= */ false);
+    }
+
+    private Demand computeDemand(
+            int usableCount, int minCount, int unmanagedCount, int withdrawnCount) {
         double nowSeconds = getNowSeconds();
         List<Share> spotShares = shares.stream().filter(share -> !share.pool.isOnDemand).toList();
         int onDemandLimit = spotShares.size() < shares.size() ? config.maxOnDemandCount() : 0;
@@ -290,6 +309,7 @@ public final class FleetController {
                                         .mapToInt(share -> share.workerCount + share.startingCount)
                                         .sum()
                                 + unmanagedCount
+                                + withdrawnCount
                                 + onDemandLimit
                         : usableCount;
         Pace pace =
@@ -326,6 +346,7 @@ public final class FleetController {
                 toManagedCount.applyAsInt(urgentCount),
                 toManagedCount.applyAsInt(onDemandCount),
                 toManagedCount.applyAsInt(floorCount),
+                jobs.isEmpty() ? 0 : onDemandLimit,
                 pace.isTight());
     }
 

@@ -30,6 +30,19 @@ final class MachineLedger {
     private static final double ORPHAN_TIMEOUT_FACTOR = 2;
     private static final double REDELIVERY_DELAY_FACTOR = 0.25;
 
+    /** An order without a result is abandoned after this many deliveries. */
+    private static final int MAX_DELIVERY_COUNT = 3;
+
+    private static final class Deliveries {
+        int count;
+        double lastSeconds = Double.NEGATIVE_INFINITY;
+        double abandonmentSeconds = Double.POSITIVE_INFINITY;
+
+        boolean isAbandoned() {
+            return Double.isFinite(abandonmentSeconds);
+        }
+    }
+
     /** Whether the machine launched at {@code launchSeconds} provided a worker before it ended. */
     record StartOutcome(String pool, double launchSeconds, boolean isSuccessful) {}
 
@@ -63,7 +76,7 @@ final class MachineLedger {
     private final Map<String, LaunchOrder> openOrdersById = new LinkedHashMap<>();
 
     /** Has the open orders that are in a committed record. */
-    private final Map<String, Double> deliverySecondsByOrderId = new HashMap<>();
+    private final Map<String, Deliveries> deliveriesByOrderId = new HashMap<>();
 
     private final Set<String> unlistedIds = new LinkedHashSet<>();
     private final List<StartOutcome> startOutcomes = new ArrayList<>();
@@ -101,14 +114,14 @@ final class MachineLedger {
     void allowDelivery(FleetState committedState) {
         for (LaunchOrder order : committedState.getOpenOrdersList()) {
             if (openOrdersById.containsKey(order.getOrderId())) {
-                deliverySecondsByOrderId.putIfAbsent(order.getOrderId(), Double.NEGATIVE_INFINITY);
+                deliveriesByOrderId.putIfAbsent(order.getOrderId(), new Deliveries());
             }
         }
     }
 
     /** Returns the order that {@code result} closes, or null for a repeated result. */
     @Nullable LaunchOrder applyResult(LaunchResult result, double nowSeconds) {
-        deliverySecondsByOrderId.remove(result.getOrderId());
+        deliveriesByOrderId.remove(result.getOrderId());
         LaunchOrder order = openOrdersById.remove(result.getOrderId());
         if (order != null) {
             result.getMachineIdsList().forEach(id -> addLaunch(id, order.getPool(), nowSeconds));
@@ -143,6 +156,15 @@ final class MachineLedger {
                             }
                         });
         unlistedIds.removeIf(id -> listedIds.contains(id) || !entriesById.containsKey(id));
+        // After a startup time, the listing contains any machine that an abandoned order launched.
+        Map.copyOf(deliveriesByOrderId)
+                .forEach(
+                        (orderId, deliveries) -> {
+                            if (nowSeconds - deliveries.abandonmentSeconds > startupSeconds) {
+                                deliveriesByOrderId.remove(orderId);
+                                openOrdersById.remove(orderId);
+                            }
+                        });
     }
 
     private void removeMachine(String machineId) {
@@ -180,11 +202,18 @@ final class MachineLedger {
     FleetOrders deliverOrders(double nowSeconds) {
         FleetOrders.Builder orders = FleetOrders.newBuilder();
         for (LaunchOrder order : openOrdersById.values()) {
-            Double deliverySeconds = deliverySecondsByOrderId.get(order.getOrderId());
-            if (deliverySeconds != null
-                    && nowSeconds - deliverySeconds > REDELIVERY_DELAY_FACTOR * startupSeconds) {
-                deliverySecondsByOrderId.put(order.getOrderId(), nowSeconds);
+            Deliveries deliveries = deliveriesByOrderId.get(order.getOrderId());
+            if (deliveries == null
+                    || nowSeconds - deliveries.lastSeconds
+                            <= REDELIVERY_DELAY_FACTOR * startupSeconds) {
+                continue;
+            }
+            if (deliveries.count < MAX_DELIVERY_COUNT) {
+                deliveries.count++;
+                deliveries.lastSeconds = nowSeconds;
                 orders.addLaunches(order);
+            } else if (!deliveries.isAbandoned()) {
+                deliveries.abandonmentSeconds = nowSeconds;
             }
         }
         entriesById.forEach(
@@ -205,6 +234,16 @@ final class MachineLedger {
     boolean hasFailedStart(String pool, double nowSeconds) {
         return streamEntries(pool::equals)
                 .anyMatch(entry -> !entry.hasRegistered && isOrphan(entry, nowSeconds));
+    }
+
+    boolean hasAbandonedOrder(String pool) {
+        return openOrdersById.values().stream()
+                .filter(order -> order.getPool().equals(pool))
+                .map(
+                        order ->
+                                deliveriesByOrderId.getOrDefault(
+                                        order.getOrderId(), new Deliveries()))
+                .anyMatch(Deliveries::isAbandoned);
     }
 
     Set<String> listPools() {

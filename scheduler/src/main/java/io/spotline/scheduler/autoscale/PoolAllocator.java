@@ -79,7 +79,8 @@ final class PoolAllocator {
 
     /**
      * Worker counts for {@link DeadlinePlanner.Pace}'s fractions, at most {@code usableCount}.
-     * Releases leave {@code floorCount} registered workers.
+     * Releases leave {@code floorCount} registered workers, of which up to {@code
+     * maxOnDemandFloorCount} may be on-demand workers that no deadline needs.
      */
     record Demand(
             int usableCount,
@@ -87,6 +88,7 @@ final class PoolAllocator {
             int urgentCount,
             int onDemandCount,
             int floorCount,
+            int maxOnDemandFloorCount,
             boolean isTight) {}
 
     private final Demand demand;
@@ -100,12 +102,16 @@ final class PoolAllocator {
         this.demand = demand;
     }
 
-    /** Sets the {@code keptCount} and {@code addedCount} of each of {@code shares}. */
-    static void allocateWorkers(List<Share> shares, Demand demand) {
-        new PoolAllocator(demand).allocatePools(shares);
+    /**
+     * Sets the {@code keptCount} and {@code addedCount} of each share.
+     *
+     * @param withdrawnShares the pools that have machines, but that the driver no longer offers
+     */
+    static void allocateWorkers(List<Share> shares, List<Share> withdrawnShares, Demand demand) {
+        new PoolAllocator(demand).allocatePools(shares, withdrawnShares);
     }
 
-    private void allocatePools(List<Share> shares) {
+    private void allocatePools(List<Share> shares, List<Share> withdrawnShares) {
         List<Share> spotShares =
                 shares.stream()
                         .filter(share -> !share.pool.isOnDemand)
@@ -119,28 +125,50 @@ final class PoolAllocator {
             int endIndex = (int) spotShares.stream().filter(share -> share.cost <= maxCost).count();
             List<Share> tier = spotShares.subList(startIndex, endIndex);
             tier.forEach(share -> share.isDear = true);
-            int exchangeLimit =
-                    demand.isTight()
-                            ? 0
-                            : (int) Math.ceil(EXCHANGE_FRACTION * demand.usableCount());
             int totalCount =
                     tier.stream().allMatch(share -> share.pool.isSpiking())
                             ? demand.urgentCount()
                             : demand.steadyCount();
-            int pendingCount = keptCount - keptWorkerCount + expectedCount;
-            int exchangeCount =
-                    Math.clamp(
-                            totalCount - demand.floorCount(),
-                            0,
-                            Math.min(pendingCount, exchangeLimit));
-            allocateTier(tier, totalCount, keptWorkerCount + exchangeCount);
+            allocateTier(tier, totalCount, countCoveredWorkers(totalCount));
             startIndex = endIndex;
         }
-        // On-demand workers have their own limit, so they stay until their successors register.
         allocateTier(
-                shares.stream().filter(share -> share.pool.isOnDemand).toList(),
-                demand.onDemandCount(),
-                keptWorkerCount);
+                withdrawnShares, demand.steadyCount(), countCoveredWorkers(demand.steadyCount()));
+        List<Share> onDemandShares =
+                shares.stream().filter(share -> share.pool.isOnDemand).toList();
+        // On-demand workers have their own limit, so they stay until their successors register.
+        int floorDeficit =
+                Math.min(demand.floorCount() - keptWorkerCount, demand.maxOnDemandFloorCount());
+        allocateTier(onDemandShares, demand.onDemandCount(), keptWorkerCount);
+        keepMachines(onDemandShares, floorDeficit);
+    }
+
+    /**
+     * Returns the part of {@code totalCount} that the next tier need not hold: the registered
+     * workers of earlier tiers, and a few of their pending machines, which need room within the
+     * machine limit.
+     */
+    private int countCoveredWorkers(int totalCount) {
+        int exchangeLimit =
+                demand.isTight() ? 0 : (int) Math.ceil(EXCHANGE_FRACTION * demand.usableCount());
+        int pendingCount = keptCount - keptWorkerCount + expectedCount;
+        return keptWorkerCount
+                + Math.clamp(
+                        totalCount - demand.floorCount(), 0, Math.min(pendingCount, exchangeLimit));
+    }
+
+    /**
+     * Raises the sum of {@code keptCount} in {@code tier} to {@code keepLimit}, if machines exist.
+     */
+    private static void keepMachines(List<Share> tier, int keepLimit) {
+        for (int count = tier.stream().mapToInt(share -> share.keptCount).sum();
+                count < keepLimit;
+                count++) {
+            tier.stream()
+                    .filter(share -> share.keptCount < share.workerCount + share.startingCount)
+                    .min(RETENTION_ORDER)
+                    .ifPresent(share -> share.keptCount++);
+        }
     }
 
     private static double computeCheapCost(List<Share> spotShares) {
@@ -164,12 +192,7 @@ final class PoolAllocator {
                 && existingCount <= keepLimit + HYSTERESIS_FRACTION * demand.usableCount()) {
             keepLimit = Math.min(existingCount, demand.usableCount() - coveredCount);
         }
-        for (int count = Math.min(existingCount, keepLimit); count > 0; count--) {
-            tier.stream()
-                    .filter(share -> share.keptCount < share.workerCount + share.startingCount)
-                    .min(RETENTION_ORDER)
-                    .ifPresent(share -> share.keptCount++);
-        }
+        keepMachines(tier, Math.min(existingCount, keepLimit));
         for (Share share : tier) {
             keptCount += share.keptCount;
             keptWorkerCount += Math.min(share.keptCount, share.workerCount);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.spotline.protocol.message.FleetReport;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.LaunchOrder;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Peer;
@@ -14,8 +15,10 @@ import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.report.Accountant;
 import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -23,10 +26,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A controller without jobs, whose limit is 6 spot and 6 on-demand machines. */
+/** A controller whose limit is 6 spot and 6 on-demand machines. */
 class FleetOrdersTest {
     private static final int MAX_COUNT = 6;
 
+    private final List<JobRun> jobs = new ArrayList<>();
     private final Fleet fleet = new Fleet();
     private final Outbox outbox = new Outbox(1);
     private final Accountant accountant = new Accountant(List.of(), fleet, outbox);
@@ -37,7 +41,7 @@ class FleetOrdersTest {
                             Duration.ofSeconds(100),
                             MAX_COUNT,
                             AutoscalingConfig.FleetPolicy.LEAST_COST),
-                    List.of(),
+                    jobs,
                     fleet,
                     new RevocationEstimator(fleet),
                     accountant,
@@ -134,12 +138,64 @@ class FleetOrdersTest {
     @Test
     void releasesPoolThatIsNoLongerOfferedUnlessTheDriverIsSilent() {
         offerPool("a", 0.2);
-        addWorker("a");
+        IntStream.range(0, MAX_COUNT).forEach(_ -> addWorker("a"));
         addWorker("withdrawn");
         controller.exchangeReport(report.build());
 
-        assertThat(updateTargets(1)).isEqualTo(Map.of("a", 1, "withdrawn", 0));
+        assertThat(updateTargets(1)).isEqualTo(Map.of("a", MAX_COUNT, "withdrawn", 0));
         assertThat(updateTargets(200)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 0, 6, 5", "5, 0, 6, 5", "5, 1, 6, 4", "3, 0, 3, 3", "1, 0, 1, 1", "1, 1, 1, 0"})
+    void keepsWorkersOfAWithdrawnPoolUntilReplacementsRegister(
+            int withdrawnCount, int replacementCount, int usableCount, int expectedCount) {
+        offerPool("a", 0.2);
+        IntStream.range(0, withdrawnCount).forEach(_ -> addWorker("withdrawn"));
+        IntStream.range(0, replacementCount).forEach(_ -> addWorker("a"));
+        controller.exchangeReport(report.build());
+
+        assertThat(controller.updateTargets(usableCount, 1, false))
+                .containsEntry("withdrawn", expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 3", "0, 4, 4", "3, 4, 1", "4, 4, 0"})
+    void keepsOnDemandWorkersForTheMinimumWhileAJobRuns(
+            int spotCount, int minCount, int expectedCount) {
+        offerPool("a", 0.2);
+        offerPool("on-demand", 1);
+        IntStream.range(0, spotCount).forEach(_ -> addWorker("a"));
+        IntStream.range(0, 5).forEach(_ -> addWorker("on-demand"));
+        controller.exchangeReport(report.build());
+
+        jobs.add(new JobRun(1, JobSubmitted.getDefaultInstance(), 0));
+        assertThat(controller.updateTargets(MAX_COUNT, minCount, false))
+                .containsEntry("on-demand", expectedCount);
+        jobs.clear();
+        assertThat(controller.updateTargets(MAX_COUNT, minCount, false))
+                .containsEntry("on-demand", 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1", "0.4"})
+    void usesAnotherPoolIfOrdersGetNoResult(double otherPrice) {
+        offerPool("failing", 0.1);
+        offerPool("other", otherPrice);
+        for (int timeSeconds = 1; timeSeconds < 300; timeSeconds += 5) {
+            for (LaunchOrder order : planLaunches(timeSeconds)) {
+                if (order.getPool().equals("other")) {
+                    var result = report.addResultsBuilder().setOrderId(order.getOrderId());
+                    for (int index = 0; index < order.getMachineCount(); index++) {
+                        addWorker("other");
+                        result.addMachineIds("machine-" + fleet.getWorkerCount());
+                    }
+                }
+            }
+        }
+
+        assertThat(fleet.getWorkerCount()).isEqualTo(MAX_COUNT);
+        assertThat(controller.createStatus().getPools(0).getLaunchError()).contains("no result");
     }
 
     @Test

@@ -48,6 +48,23 @@ class MachineLedgerTest {
     }
 
     @Test
+    void countsAnAbandonedOrderUntilAListingMustContainItsMachines() {
+        ledger.addOrder(ORDER);
+        ledger.allowDelivery(ledger.exportState().build());
+        // An outage of the driver does not count as a delivery.
+        for (int timeSeconds : new int[] {0, 1000, 1030}) {
+            ledger.applyListing(List.of(), timeSeconds);
+            assertThat(ledger.deliverOrders(timeSeconds).getLaunchesList()).containsExactly(ORDER);
+        }
+        assertThat(ledger.deliverOrders(2000).getLaunchesList()).isEmpty();
+
+        ledger.applyListing(List.of(), 2099);
+        assertThat(ledger.countPossibleMachines(_ -> true)).isEqualTo(2);
+        ledger.applyListing(List.of(describeMachine("a", false)), 2101);
+        assertThat(ledger.countPossibleMachines(_ -> true)).isEqualTo(1);
+    }
+
+    @Test
     void nextLeaderCountsMachinesThatNoListingHasYet() {
         ledger.addOrder(ORDER);
         ledger.applyResult(RESULT, 0);
