@@ -18,6 +18,9 @@ final class UnreliableStore {
     volatile int cutOffMemberIndex = -1;
     volatile Duration clockOffset = Duration.ZERO;
 
+    /** Delays each conditional write. */
+    volatile Duration writeLatency = Duration.ZERO;
+
     /** The number of conditional writes that are applied and then reported as failed. */
     final AtomicInteger lostReplyCount = new AtomicInteger();
 
@@ -46,6 +49,9 @@ final class UnreliableStore {
         if (((isDown || memberIndex == cutOffMemberIndex) && arguments != null)
                 || (refusesConditionalWrites && isConditionalWrite)) {
             throw new StoreUnavailableException(String.valueOf(arguments[0]), null);
+        }
+        if (isConditionalWrite && writeLatency.isPositive()) {
+            Thread.sleep(writeLatency);
         }
         if (isConditionalWrite && ignoresConditions) {
             store.putBytes((String) arguments[0], (byte[]) arguments[1]);

@@ -101,7 +101,7 @@ final class Leader {
         appenderThread.start();
         startTask(this::runDecisionWriter);
         startTask(decisions::runDeferredFlushes);
-        startTask(storeProbe::runRequests);
+        startTask(() -> storeProbe.runRequests(this::startTask));
         startTask(taskLogs::runWriter);
         startTask(() -> context.handover().monitorAccess(member, storeProbe, this::needsWorkers));
         startTask(() -> storeProbe.runMonitor(this::handleStoreReachability));

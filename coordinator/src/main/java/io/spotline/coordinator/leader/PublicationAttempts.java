@@ -19,13 +19,14 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Replicates whether the output of a decided commit may have been visible. Each attempt at the
  * atomic step is first in the decision log, so every successor and recovered group knows of it.
  */
 final class PublicationAttempts implements PublicationGuard {
-    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration INITIAL_LOG_TIMEOUT = Duration.ofSeconds(10);
 
     private final Leader leader;
     private final OutputPublisher publisher;
@@ -33,6 +34,7 @@ final class PublicationAttempts implements PublicationGuard {
     private final CommitDecided decision;
     private final Set<ObjectInfo> verifiedObjects;
     private volatile PublicationState stateAfterRefusal = PUBLICATION_STATE_STARTED;
+    private volatile Duration logTimeout = INITIAL_LOG_TIMEOUT;
     private volatile boolean isRefused;
     private volatile boolean wasRefusedBeforeAttempt;
 
@@ -71,10 +73,7 @@ final class PublicationAttempts implements PublicationGuard {
         wasRefusedBeforeAttempt = isRefused;
         commitState(PUBLICATION_STATE_STARTED);
         try {
-            if (!leader.awaitLogged(leader.getState().getPosition().getSequence(), LOG_TIMEOUT)) {
-                throw new IOException(
-                        "the decision log was not written within timeout=" + LOG_TIMEOUT);
-            }
+            awaitLoggedAttempt();
             // An outage can have delayed that write.
             verifyParts();
         } catch (IOException e) {
@@ -87,6 +86,21 @@ final class PublicationAttempts implements PublicationGuard {
             throw new IOException("the job has ended");
         }
         isRefused = false;
+    }
+
+    /**
+     * The timeout withdraws an attempt during an outage, so that a successor does not count it as
+     * applied. It doubles, so that a store of any latency permits an attempt.
+     */
+    private void awaitLoggedAttempt() throws IOException, InterruptedException {
+        Duration timeout = logTimeout;
+        if (!Futures.awaitResult(
+                leader.getDecisions()
+                        .flushAsync()
+                        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS))) {
+            logTimeout = timeout.multipliedBy(2);
+            throw new IOException("the decision log was not written within timeout=" + timeout);
+        }
     }
 
     @Override

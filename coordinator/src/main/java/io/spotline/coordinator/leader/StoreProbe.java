@@ -2,6 +2,7 @@ package io.spotline.coordinator.leader;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -13,9 +14,11 @@ final class StoreProbe {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
     // Counted in intervals, so that a pause of this process is not taken for an outage.
     private static final int MAX_SILENT_INTERVAL_COUNT = 6;
+    private static final int MAX_CONCURRENT_PROBE_COUNT = 16;
 
     private final DecisionWriter decisions;
     private final AtomicInteger silentIntervalCount = new AtomicInteger();
+    private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
     private volatile boolean isReachable = true;
 
     StoreProbe(DecisionWriter decisions) {
@@ -26,17 +29,25 @@ final class StoreProbe {
         return isReachable;
     }
 
-    void runRequests() throws FencedException, InterruptedException {
+    /** Probes overlap, so that the replies of a slow store arrive without long gaps. */
+    void runRequests(Consumer<Leader.Task> taskStarter) throws InterruptedException {
         while (true) {
             Thread.sleep(PROBE_INTERVAL);
-            try {
-                decisions.probeLog();
-                silentIntervalCount.set(0);
-            } catch (FencedException e) {
-                throw e;
-            } catch (IOException e) {
-                LOG.debug("the store probe failed", e);
-            }
+            probePermits.acquire();
+            taskStarter.accept(this::runProbe);
+        }
+    }
+
+    private void runProbe() throws FencedException {
+        try {
+            decisions.probeLog();
+            silentIntervalCount.set(0);
+        } catch (FencedException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.debug("the store probe failed", e);
+        } finally {
+            probePermits.release();
         }
     }
 
