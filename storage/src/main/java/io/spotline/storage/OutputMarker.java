@@ -1,9 +1,11 @@
 package io.spotline.storage;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An empty file among the attempts of a directory output, which identifies the output's volume from
@@ -11,6 +13,8 @@ import java.nio.file.attribute.BasicFileAttributes;
  */
 public final class OutputMarker {
     private static final String NAME = ".marker";
+    private static final int STICKY_BIT = 01000;
+    private static final int SHARED_WRITE_BITS = 0022;
 
     private final String outputUri;
     private final Path attemptsDirectory;
@@ -25,14 +29,62 @@ public final class OutputMarker {
         DirectoryObjectStore.runOperation(
                 outputUri,
                 outputDirectory -> {
-                    if (!Files.isDirectory(attemptsDirectory)) {
-                        StagingDirectory.createDirectoryLike(outputDirectory, attemptsDirectory);
-                        LocalFiles.syncPath(LocalFiles.getParent(attemptsDirectory));
-                    }
+                    createDirectory(attemptsDirectory, outputDirectory);
                     LocalFiles.syncPath(Files.write(attemptsDirectory.resolve(NAME), new byte[0]));
                     LocalFiles.syncPath(attemptsDirectory);
                     return outputDirectory;
                 });
+    }
+
+    /**
+     * Creates the absent attempts directory of a published output with that output's permissions. A
+     * restored job writes parts after the cleanup of its earlier execution.
+     */
+    public void recreateAttemptsDirectory() throws IOException {
+        DirectoryObjectStore.runOperation(
+                outputUri,
+                outputDirectory -> {
+                    if (Files.isDirectory(outputDirectory)) {
+                        createDirectory(attemptsDirectory, outputDirectory);
+                    }
+                    return outputDirectory;
+                });
+    }
+
+    /** Creates {@code directory} and its parents; like {@code template}, if that exists. */
+    private static void createDirectory(Path directory, @Nullable Path template)
+            throws IOException {
+        if (Files.isDirectory(directory)) {
+            return;
+        }
+        Path parent = LocalFiles.getParent(directory);
+        createDirectory(parent, null);
+        try {
+            if (template != null && Files.isDirectory(template)) {
+                StagingDirectory.createDirectoryLike(template, directory);
+            } else if (mustInheritWriters(parent)) {
+                StagingDirectory.createDirectoryLike(parent, directory);
+            } else {
+                Files.createDirectory(directory);
+            }
+        } catch (FileAlreadyExistsException e) {
+            if (!Files.isDirectory(directory)) {
+                throw e;
+            }
+        }
+        LocalFiles.syncPath(parent);
+    }
+
+    /**
+     * Returns whether this process is root, and workers of another user may write to {@code
+     * parent}. The writers of a sticky directory, such as /tmp, do not trust each other.
+     */
+    private static boolean mustInheritWriters(Path parent) throws IOException {
+        int mode = (int) Files.getAttribute(parent, "unix:mode");
+        return "root".equals(System.getProperty("user.name"))
+                && (mode & STICKY_BIT) == 0
+                && ((mode & SHARED_WRITE_BITS) != 0
+                        || (int) Files.getAttribute(parent, "unix:uid") != 0);
     }
 
     /**

@@ -36,6 +36,10 @@ record JobOutputStore(StoreClient client, JobDefinition job, boolean hasMarker)
                         store,
                         this::verifyMarker,
                         _ -> {
+                            if (hasMarker) {
+                                new OutputMarker(job.getOutputUri(), job.getJobId())
+                                        .recreateAttemptsDirectory();
+                            }
                             call.callStore(store);
                             return true;
                         });

@@ -1,0 +1,35 @@
+package io.spotline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutputMarkerTest {
+    @TempDir Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"65534, 65534, 0755", "0, 65534, 0770"})
+    void rootCreatesDirectoriesForTheWritersOfTheirAncestor(int userId, int groupId, int mode)
+            throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "chown requires root");
+        Files.setAttribute(directory, "unix:uid", userId);
+        Files.setAttribute(directory, "unix:gid", groupId);
+        Files.setAttribute(directory, "unix:mode", mode);
+        String outputUri = StorageUris.formatFileUri(directory.resolve("parent/output"));
+
+        new OutputMarker(outputUri, 1).createMarker();
+
+        Path attempts = StorageUris.getPath(OutputLayout.getAttemptsUri(outputUri, 1));
+        for (Path created : List.of(directory.resolve("parent"), attempts)) {
+            assertThat(Files.readAttributes(created, "unix:uid,gid,mode"))
+                    .isEqualTo(Files.readAttributes(directory, "unix:uid,gid,mode"));
+        }
+    }
+}
