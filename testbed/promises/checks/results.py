@@ -13,6 +13,7 @@ from promises.history import EXPORT_PREFIX, SUCCESS_MARKER_NAME
 from promises.outputs import MANIFEST_NAME
 
 EXPORT_METADATA_NAMES = (".spotline-export", MANIFEST_NAME, SUCCESS_MARKER_NAME)
+STAGED_MARKER_PREFIX = ".spotline-export-"
 
 
 def check_counters(timeline: Timeline) -> Iterator[str]:
@@ -72,6 +73,7 @@ def check_exports(timeline: Timeline) -> Iterator[str]:
             for name, digest in read.files.items():
                 if (
                     name not in EXPORT_METADATA_NAMES
+                    and not name.startswith(STAGED_MARKER_PREFIX)
                     and output_files.get(name) != digest
                 ):
                     yield f"{job}: the exported file={name} differs from the output"

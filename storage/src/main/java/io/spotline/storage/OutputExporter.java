@@ -114,19 +114,17 @@ public final class OutputExporter {
         return findProgress().orElseThrow();
     }
 
-    /** S3 has no write that is conditional on another key, so the claim is checked around each. */
     private void writeMarkers() throws IOException {
-        checkClaim();
-        if (!store.putIfAbsent(
-                prefix + OutputLayout.MANIFEST_NAME,
-                manifest.convertToPlainLayout().encodeJson())) {
-            throw new OutputConflictException(prefix, "it has the manifest of another commit");
-        }
+        StagedMarkers markers = new StagedMarkers(store, prefix, this::checkClaim);
+        markers.deleteStagedObjects();
         try {
-            checkClaim();
-            store.putIfAbsent(prefix + SUCCESS_MARKER_NAME, new byte[0]);
-            checkClaim();
+            if (!markers.writeMarker(
+                    OutputLayout.MANIFEST_NAME, manifest.convertToPlainLayout().encodeJson())) {
+                throw new OutputConflictException(prefix, "it has the manifest of another commit");
+            }
+            markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0]);
         } catch (OutputConflictException e) {
+            // A deletion in progress can have missed the staged object.
             withdrawMarkers();
             throw e;
         }
@@ -297,7 +295,14 @@ public final class OutputExporter {
         // The S3 console represents an empty directory as an object named like the prefix.
         boolean isEmpty =
                 store.listPage(prefix, true, null).objects().stream()
-                        .allMatch(object -> object.uri().equals(prefix));
+                        .allMatch(
+                                object ->
+                                        object.uri().equals(prefix)
+                                                || object.uri()
+                                                        .startsWith(
+                                                                prefix
+                                                                        + StagedMarkers
+                                                                                .NAME_PREFIX));
         if (!isEmpty && store.findObject(prefix + DestinationClaim.NAME).isEmpty()) {
             throw new OutputConflictException(
                     prefix, "it holds objects that no export has written");

@@ -55,6 +55,16 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+        ObjectStore store = selectStore(uri);
+        if (store.equals(selectStore(sourceUri))) {
+            store.copyIfSourceExists(sourceUri, uri);
+        } else {
+            ObjectStore.super.copyIfSourceExists(sourceUri, uri);
+        }
+    }
+
+    @Override
     public ObjectWriter openWriter(String uri, long length) throws IOException {
         ObjectStore store = selectStore(uri);
         ObjectWriter writer = store.openWriter(uri, length);

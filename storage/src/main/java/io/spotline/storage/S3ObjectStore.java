@@ -13,6 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
@@ -188,6 +190,32 @@ final class S3ObjectStore implements ObjectStore {
                 new S3ObjectWriter(this, client, requests, uploader, uri, source.length())) {
             return writer.copyObject(source, partBytes);
         }
+    }
+
+    @Override
+    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+        CopyObjectRequest request =
+                CopyObjectRequest.builder()
+                        .sourceBucket(StorageUris.getBucket(sourceUri))
+                        .sourceKey(StorageUris.getKey(sourceUri))
+                        .destinationBucket(StorageUris.getBucket(uri))
+                        .destinationKey(StorageUris.getKey(uri))
+                        .ifNoneMatch("*")
+                        .build();
+        requests.sendWithRetries(
+                uri,
+                _ -> {
+                    try {
+                        CopyObjectResult result = client.copyObject(request).copyObjectResult();
+                        S3ObjectWriter.requireEtag(result == null ? null : result.eTag());
+                        return true;
+                    } catch (S3Exception e) {
+                        if (e.statusCode() != 404 && e.statusCode() != 412) {
+                            throw e;
+                        }
+                        return false;
+                    }
+                });
     }
 
     @Override

@@ -130,7 +130,7 @@ final class S3ObjectWriter implements ObjectWriter {
     }
 
     /** S3 sends status 200 before it knows the outcome of a copy. */
-    private static String requireEtag(@Nullable String etag) throws IOException {
+    static String requireEtag(@Nullable String etag) throws IOException {
         if (etag == null) {
             throw new IOException("the reply to a copy request has no ETag");
         }

@@ -145,6 +145,16 @@ public final class ClusterStore implements ObjectStore {
         return sendChecked(uri, () -> store.copyObject(source, uri));
     }
 
+    @Override
+    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+        sendChecked(
+                uri,
+                () -> {
+                    store.copyIfSourceExists(sourceUri, uri);
+                    return true;
+                });
+    }
+
     /**
      * Only workers assemble files, and an identity check could not cover a writer's later calls.
      */

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -290,8 +289,7 @@ interface ExportContract extends AssembledFilesContract {
             List<String> expectedPaths = new CopyOnWriteArrayList<>();
             InvocationHandler replaceBeforeMarker =
                     (_, method, arguments) -> {
-                        if (method.getName().equals("putIfAbsent")
-                                && arguments[0].equals(prefix + markerName)) {
+                        if (isWriteOf(prefix + markerName, method, arguments)) {
                             getStore().deletePrefix(prefix);
                             laterWriter.execute();
                             expectedPaths.addAll(listPaths("plain"));
@@ -307,17 +305,20 @@ interface ExportContract extends AssembledFilesContract {
         }
     }
 
-    @Test
-    @ExpectedToFail("S3 cannot make the marker's PUT conditional on the claim")
-    default void leavesNoMarkerIfKilledAfterALateWrite() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"_manifest.json", "_SUCCESS"})
+    default void leavesNoMarkerIfKilledAfterALateWrite(String markerName) throws IOException {
         commitOutput("out", 1);
         String prefix = getBaseUri() + "plain/";
+        AtomicBoolean isKilled = new AtomicBoolean();
         InvocationHandler killAfterMarker =
                 (_, method, arguments) -> {
-                    if (method.getName().equals("putIfAbsent")
-                            && arguments[0].equals(prefix + "_SUCCESS")) {
+                    if (isWriteOf(prefix + markerName, method, arguments)) {
                         getStore().deletePrefix(prefix);
                         invokeStore(method, arguments);
+                        isKilled.set(true);
+                    }
+                    if (isKilled.get()) {
                         throw new IllegalStateException("killed");
                     }
                     return invokeStore(method, arguments);
@@ -326,6 +327,36 @@ interface ExportContract extends AssembledFilesContract {
         assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
 
         assertThat(listPaths("plain")).isEmpty();
+    }
+
+    private static boolean isWriteOf(String uri, Method method, Object[] arguments) {
+        return method.getName().matches("(put|copy).*") && Arrays.asList(arguments).contains(uri);
+    }
+
+    @Test
+    default void deletesTheStagedMarkerOfAKilledExport() throws IOException {
+        commitOutput("out", 1);
+        getStore().putBytes(getBaseUri() + "plain/.spotline-export-1", new byte[0]);
+
+        exportOutput("out", "plain");
+
+        assertThat(listPaths("plain")).contains("_SUCCESS").doesNotContain(".spotline-export-1");
+    }
+
+    @Test
+    default void exportsWithoutDeletePermission() throws IOException {
+        commitOutput("out", 1);
+
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    if (method.getName().startsWith("delete")) {
+                        throw new StoreAccessDeniedException(getBaseUri(), null);
+                    }
+                    return invokeStore(method, arguments);
+                });
+
+        assertThat(listPaths("plain")).contains("_SUCCESS");
+        assertThat(Globs.expandGlob(getStore(), getBaseUri() + "plain/**")).hasSize(4);
     }
 
     @Test
