@@ -9,5 +9,6 @@
 - Still open: A change before the leader has hashed the file fails the job, with the remedy. A link alone, and a link with an edit that restores the
   modification time, leave equal metadata, so only bytes read before the change can distinguish them. Closing that interval requires the submission
   to read all input, which for a large one exceeds the clients' timeouts.
+  `readsALargeInputAfterAHardLink` and `detectsAnEditAfterTheLinkCountChanged` show those two cases. Accepting both would give wrong results for the second, so both fail the job.
 - Cost: One thread of the leader reads those inputs once. After a change, each worker that reads the file hashes all of it.
 - Test: `LargeLocalInputIT`, `LocalInputsTest.readsALargePartOfAnOutputAfterItsCleanup`; `readsALargeInputAfterAHardLink` is expected to fail

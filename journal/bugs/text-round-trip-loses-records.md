@@ -5,8 +5,6 @@
 - Cause: The rules for foreign files were applied to parts, whose boundaries the engine chooses. Loaded files lacked `is_committed`.
 - Fix: Every line of a part that a manifest lists is a record, and no signature or byte order mark is recognized in it. In TSV with a header, only the header is checked.
   `LocalRunner` lists an output if the rules for foreign files would change or refuse one of its parts (`TextParts`).
-  A named file keeps those rules, unless it is listed and read as TSV with a header, or its TSV values are described.
-- Open: A named TSV file with an early NUL is refused if it has no header or is from `LocalRunner`, because nothing identifies it as text. No fix was attempted.
-  `ExactRecordsTest.readsAnEarlyNulOfAHeaderlessNamedTsvFile` and `readsAnEarlyNulOfALocalNamedTsvFile` are expected to fail.
+  A [later fix](named-file-is-read-as-part.md) extended that to named files.
 - Cost: `LocalRunner` reads its text parts once.
 - Test: `ExactRecordsTest.readsEveryLineOfCommittedParts`, `readsEveryLineOfLocalParts`, `readsAnEarlyNulBelowTheHeaderOfOwnTsv`

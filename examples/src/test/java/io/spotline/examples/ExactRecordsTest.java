@@ -49,7 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -622,18 +621,9 @@ class ExactRecordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a", "part-0", "part-a"})
+    @ValueSource(strings = {"a", "part-0", "part-a", "part-00000"})
     void refusesABinaryNamedFile(String key) throws Exception {
-        assertUtf16FileIsRefused(key);
-    }
 
-    @Test
-    @ExpectedToFail("The manifest does not distinguish a named file from a part.")
-    void refusesABinaryNamedFileWithTheNameOfAPart() throws Exception {
-        assertUtf16FileIsRefused("part-00000");
-    }
-
-    private void assertUtf16FileIsRefused(String key) throws Exception {
         Path output =
                 runJob(
                         pipeline ->
@@ -647,17 +637,13 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "Without a header, only a part or a file with tsvValues skips the binary check.")
     void readsAnEarlyNulOfAHeaderlessNamedTsvFile() throws Exception {
         Path output = runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv());
-        writeManifest(output, "a");
 
         assertThat(readCells(output.resolve("a"))).containsExactly("a\0");
     }
 
     @Test
-    @ExpectedToFail("LocalRunner lists a named file in the manifest only if it has tsvValues.")
     void readsAnEarlyNulOfALocalNamedTsvFile() throws Exception {
         OutputOptions options = OutputOptions.DEFAULT.withHeader("text");
         Path output =
@@ -666,11 +652,34 @@ class ExactRecordsTest {
         assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
     }
 
-    /** Lists {@code outputName} in the manifest, as a cluster does for every output. */
+    @Test
+    void readsEveryLineOfNamedTextFiles() throws Exception {
+        String[] lines = {"\uFEFFa\0", "", ""};
+        Path output =
+                runJob(
+                        pipeline -> {
+                            createCells(pipeline, lines).toFile("single").writeText(Cell::text);
+                            createCells(pipeline, lines)
+                                    .toDirectoryPerKey("keyed", _ -> "k")
+                                    .writeText(Cell::text);
+                        });
+
+        for (String glob : List.of("/single/*", "/keyed/k/*")) {
+            assertThat(readRecords(pipeline -> pipeline.readText(output + glob)))
+                    .containsExactly(lines);
+        }
+    }
+
+    /** Lists the binary {@code outputName} in the manifest, as a cluster does for every output. */
     private static void writeManifest(Path outputDirectory, String outputName) throws IOException {
         try (ObjectStore store = ObjectStores.createDefault()) {
             LocalManifests.updateOutput(
-                    store, outputDirectory, outputName, /* isListed= */ true, null);
+                    store,
+                    outputDirectory,
+                    outputName,
+                    /* isListed= */ true,
+                    /* isText= */ false,
+                    null);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Outputs whose files have names of their own. An attempt writes them to its directory, and its
@@ -56,8 +57,30 @@ public final class FileLists {
                 String.join("/", outputName, HexFormat.of().toHexDigits(objectId), path));
     }
 
+    /** See {@link Entry} for the parameters. */
+    public static String formatLine(String path, long length, int crc32c, @Nullable Boolean text) {
+        return path
+                + "\t"
+                + length
+                + "\t"
+                + HexFormat.of().toHexDigits(crc32c)
+                + (text == null ? "" : "\t" + text);
+    }
+
     public static String formatLine(String path, long length, int crc32c) {
-        return path + "\t" + length + "\t" + HexFormat.of().toHexDigits(crc32c);
+        return formatLine(path, length, crc32c, null);
+    }
+
+    /** Parses a line of a list. The two directories are empty or end in a slash. */
+    public static Entry parseLine(String line, String pathDirectory, String objectDirectory) {
+        String[] fields = line.split("\t", -1);
+        return new Entry(
+                pathDirectory + fields[0],
+                objectDirectory + fields[0],
+                Long.parseLong(fields[1]),
+                null,
+                fields[2],
+                fields.length > 3 ? Boolean.valueOf(fields[3]) : null);
     }
 
     static boolean isFileList(Entry part) {
@@ -105,15 +128,12 @@ public final class FileLists {
         }
         return new String(content, UTF_8)
                 .lines()
-                .map(line -> line.split("\t", -1))
                 .map(
-                        fields ->
-                                new Entry(
-                                        getDirectory(list.path()) + fields[0],
-                                        getDirectory(list.object()) + fields[0],
-                                        Long.parseLong(fields[1]),
-                                        null,
-                                        fields[2]))
+                        line ->
+                                parseLine(
+                                        line,
+                                        getDirectory(list.path()),
+                                        getDirectory(list.object())))
                 .toList();
     }
 

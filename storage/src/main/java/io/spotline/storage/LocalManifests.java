@@ -23,6 +23,7 @@ public final class LocalManifests {
     /**
      * Replaces the entry of {@code outputName}, or removes it unless {@code isListed}.
      *
+     * @param isText see {@link OutputManifest.Entry#isText}
      * @throws OutputConflictException if an entry is needed, and a cluster has committed {@code
      *     directory}
      */
@@ -31,6 +32,7 @@ public final class LocalManifests {
             Path directory,
             String outputName,
             boolean isListed,
+            boolean isText,
             @Nullable TsvValues values)
             throws IOException {
         String outputUri =
@@ -67,7 +69,8 @@ public final class LocalManifests {
             for (ObjectInfo file : store.listObjects(outputUri + outputName + "/")) {
                 String path = file.uri().substring(outputUri.length());
                 String digest = LocalInputs.computeDigest(directory.resolve(path));
-                files.add(new OutputManifest.Entry(path, path, file.length(), digest, null));
+                files.add(
+                        new OutputManifest.Entry(path, path, file.length(), digest, null, isText));
             }
         }
         if (outputNames.isEmpty()) {

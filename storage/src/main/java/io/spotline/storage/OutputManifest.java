@@ -53,13 +53,16 @@ public record OutputManifest(
      * @param object where its bytes are; equal to {@code path} in a directory
      * @param xxh3 the XXH3-64 of its bytes, as 16 hexadecimal digits
      * @param crc32c replaces {@code xxh3} in a file that was concatenated in the store; 8 digits
+     * @param text whether a named file consists of the lines of {@code writeText} or {@code
+     *     writeTsv}; null for a part, and up to release 0.3.0
      */
     public record Entry(
             String path,
             String object,
             long length,
             @Nullable String xxh3,
-            @Nullable String crc32c) {
+            @Nullable String crc32c,
+            @Nullable Boolean text) {
         public Entry {
             checkPath(path);
             checkPath(object);
@@ -71,9 +74,15 @@ public record OutputManifest(
             return Objects.requireNonNull(xxh3 != null ? xxh3 : crc32c);
         }
 
+        /** Returns whether the file consists of written lines. Every part does, except Parquet. */
+        public boolean isText() {
+            boolean isPart = xxh3 != null || path.matches("[^/]+/[^/]+/part-.*");
+            return text != null ? text : isPart && !path.endsWith(".parquet");
+        }
+
         /** Returns the same file at another {@code object}. */
         Entry withObject(String object) {
-            return new Entry(path, object, length, xxh3, crc32c);
+            return new Entry(path, object, length, xxh3, crc32c, text);
         }
     }
 
@@ -129,6 +138,7 @@ public record OutputManifest(
                                 attemptUri.substring(baseLength),
                                 part.length(),
                                 hex.toHexDigits(part.digest()),
+                                null,
                                 null));
                 commitHash.putString(path).putLong(part.objectId()).putLong(part.digest());
             }

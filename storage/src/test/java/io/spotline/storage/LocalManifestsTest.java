@@ -15,7 +15,8 @@ class LocalManifestsTest {
         Files.createDirectory(directory.resolve("listed"));
         Files.createDirectory(directory.resolve("unlisted"));
         try (ObjectStore store = ObjectStores.createDefault()) {
-            LocalManifests.updateOutput(store, directory, "listed", /* isListed= */ true, null);
+            LocalManifests.updateOutput(
+                    store, directory, "listed", /* isListed= */ true, /* isText= */ true, null);
 
             assertThatThrownBy(
                             () ->

@@ -213,7 +213,7 @@ public final class FileAssembler extends Operator<FileItem> {
         int fileCrc =
                 Crc32c.combineCrcs(
                         target.crc32c, Crc32c.computeCrc(target.trailer), target.trailer.length);
-        output.emit(FileLists.formatLine(target.path, target.length, fileCrc));
+        output.emit(FileLists.formatLine(target.path, target.length, fileCrc, definition.isText()));
         target.indexesByPath.forEach(
                 (path, index) ->
                         output.emit(

@@ -14,19 +14,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of a {@code FileSink}'s output.
  *
  * @param requiredKeys the keys that get a file without records, in text order
  * @param hasHeaders whether the side input of each operator is the output's {@link Header} records
+ * @param isText whether {@code format} writes lines; null in a job whose file lists do not record
+ *     that
  */
 public record FileOutput<T>(
         String name,
         Layout layout,
         OutputFormat<T> format,
         List<String> requiredKeys,
-        boolean hasHeaders) {
+        boolean hasHeaders,
+        @Nullable Boolean isText) {
     /** The key of all records of a {@link Layout#SINGLE_FILE}. */
     public static final String SINGLE_KEY = "";
 

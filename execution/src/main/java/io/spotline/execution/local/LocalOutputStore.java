@@ -21,9 +21,16 @@ record LocalOutputStore(ObjectStore store, Path scratchDirectory) implements Out
         call.callStore(store);
     }
 
-    /** Replaces the file lists in {@code directory}, a finished output, by the files. */
-    void moveFiles(String outputName, Path directory) throws IOException {
+    /**
+     * Replaces the file lists in {@code directory}, a finished output, by the files, and returns
+     * whether they are text.
+     */
+    boolean moveFiles(String outputName, Path directory) throws IOException {
+        boolean isText = false;
         for (Path list : LocalFiles.listChildren(directory)) {
+            isText |=
+                    Files.readAllLines(list).stream()
+                            .anyMatch(line -> FileLists.parseLine(line, "", "").isText());
             Files.delete(list);
         }
         Path attempt =
@@ -31,5 +38,6 @@ record LocalOutputStore(ObjectStore store, Path scratchDirectory) implements Out
         for (Path file : LocalFiles.listChildren(attempt)) {
             Files.move(file, directory.resolve(attempt.relativize(file)));
         }
+        return isText;
     }
 }

@@ -47,10 +47,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -86,6 +88,7 @@ public final class LocalRunner {
     private final Path outputDirectory;
     private final Path scratchDirectory;
     private final Map<Integer, StageOutput> outputsByStageIndex = new HashMap<>();
+    private final Set<String> namedTextOutputs = new HashSet<>();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
 
     private LocalRunner(LoadedJob job, Options options, Path outputDirectory) throws IOException {
@@ -208,9 +211,10 @@ public final class LocalRunner {
                         outputDirectory,
                         stage.getOutputName(),
                         columns != null
-                                || (hasTextParts(stage)
+                                || (isTextOutput(stage)
                                         && TextParts.needsManifest(
                                                 outputDirectory.resolve(stage.getOutputName()))),
+                        isTextOutput(stage),
                         columns == null
                                 ? null
                                 : new TsvValues(
@@ -220,9 +224,10 @@ public final class LocalRunner {
         }
     }
 
-    private static boolean hasTextParts(Stage sink) {
-        return !sink.getFileSuffix().equals(FileLists.SUFFIX)
-                && !sink.getFileSuffix().endsWith(".parquet");
+    private boolean isTextOutput(Stage sink) {
+        return sink.getFileSuffix().equals(FileLists.SUFFIX)
+                ? namedTextOutputs.contains(sink.getOutputName())
+                : !sink.getFileSuffix().endsWith(".parquet");
     }
 
     private void writeRejects(List<StageResult> results, String outputName) throws IOException {
@@ -285,9 +290,14 @@ public final class LocalRunner {
         }
         List<PartitionInfo> partitions = getResults(executor.invokeAll(tasks));
         if (stage.getFileSuffix().equals(FileLists.SUFFIX)) {
-            new LocalOutputStore(store, scratchDirectory)
-                    .moveFiles(
-                            stage.getOutputName(), outputDirectory.resolve(stage.getOutputName()));
+            boolean isText =
+                    new LocalOutputStore(store, scratchDirectory)
+                            .moveFiles(
+                                    stage.getOutputName(),
+                                    outputDirectory.resolve(stage.getOutputName()));
+            if (isText) {
+                namedTextOutputs.add(stage.getOutputName());
+            }
         }
         if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
             long rawBytes = partitions.stream().mapToLong(PartitionInfo::getRawBytes).sum();

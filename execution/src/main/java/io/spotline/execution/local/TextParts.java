@@ -6,14 +6,14 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.source.SourceReader;
-import io.spotline.storage.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Finds the text outputs whose parts can be read back only if a manifest lists them. */
+/** Finds the text outputs whose files can be read back only if a manifest lists them. */
 final class TextParts {
     /** Emits whether {@link LineReader#open} skips a prefix, or the last line is empty. */
     private static final class LossCheckFormat implements InputFormat<Boolean> {
@@ -48,12 +48,12 @@ final class TextParts {
     private TextParts() {}
 
     /**
-     * Returns whether the rules for unlisted files change or refuse a part in {@code directory}.
+     * Returns whether the rules for unlisted files change or refuse a file below {@code directory}.
      */
     static boolean needsManifest(Path directory) throws IOException {
         List<Boolean> losses = new ArrayList<>();
-        try {
-            for (Path part : LocalFiles.listChildren(directory)) {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path part : paths.filter(Files::isRegularFile).toList()) {
                 SourceReader.readFile(
                         () -> Files.newInputStream(part),
                         Files.size(part),

@@ -203,7 +203,15 @@ record GraphFileSink<S, T>(
     private void addOperators(String kind, OutputFormat<T> format, Object... formatValues) {
         FileLists.checkExtension(format.getExtension());
         FileOutput<T> output =
-                new FileOutput<>(outputName, layout, format, requiredKeys, getHeader != null);
+                new FileOutput<>(
+                        outputName,
+                        layout,
+                        format,
+                        requiredKeys,
+                        getHeader != null,
+                        dataset.graph.formatVersion.usesLegacyRules()
+                                ? null
+                                : LineEncoder.isLineFormat(format));
         GraphDataset<S> records = dataset;
         GraphDataset<Header> headers = null;
         if (getHeader != null) {

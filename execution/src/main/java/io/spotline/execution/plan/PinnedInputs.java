@@ -171,7 +171,8 @@ public final class PinnedInputs {
                         PinnedFile.Builder file =
                                 PinnedFile.newBuilder()
                                         .setUri(object.logicalUri())
-                                        .setIsCommitted(splits.get(index).getIsCommitted());
+                                        .setIsCommitted(splits.get(index).getIsCommitted())
+                                        .setIsText(splits.get(index).getIsText());
                         if (splits.get(index).hasTsvColumns()) {
                             file.setTsvColumns(splits.get(index).getTsvColumns());
                         }

@@ -22,22 +22,29 @@ public final class LineEncoder<T> implements FileEncoder<T> {
 
     public static <T> OutputFormat<T> createFormat(
             LineFormat<T> format, OutputOptions options, String defaultExtension) {
-        return new OutputFormat<>() {
-            @Override
-            public String getExtension() {
-                return options.getFileSuffix(defaultExtension);
-            }
+        return new Format<>(format, options, defaultExtension);
+    }
 
-            @Override
-            public OutputOptions.Compression getCompression() {
-                return options.compression();
-            }
+    public static boolean isLineFormat(OutputFormat<?> format) {
+        return format instanceof Format;
+    }
 
-            @Override
-            public FileEncoder<T> createEncoder(String key, List<String> headers) {
-                return new LineEncoder<>(format, applyHeaders(options, key, headers));
-            }
-        };
+    private record Format<T>(LineFormat<T> format, OutputOptions options, String defaultExtension)
+            implements OutputFormat<T> {
+        @Override
+        public String getExtension() {
+            return options.getFileSuffix(defaultExtension);
+        }
+
+        @Override
+        public OutputOptions.Compression getCompression() {
+            return options.compression();
+        }
+
+        @Override
+        public FileEncoder<T> createEncoder(String key, List<String> headers) {
+            return new LineEncoder<>(format, applyHeaders(options, key, headers));
+        }
     }
 
     private static OutputOptions applyHeaders(

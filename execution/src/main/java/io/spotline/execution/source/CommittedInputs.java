@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 
 /** Pins, with each input file, what the manifest of a committed output records about it. */
 public final class CommittedInputs {
-    private record ListedFile(long length, String digest, Optional<TsvValues> tsvValues) {}
+    private record ListedFile(OutputManifest.Entry entry, Optional<TsvValues> tsvValues) {}
 
     private final ObjectStore store;
     private final DeniedManifests deniedManifests;
@@ -59,7 +59,9 @@ public final class CommittedInputs {
             findFile(object)
                     .ifPresent(
                             file -> {
-                                split.setIsCommitted(true).setDigest(file.digest());
+                                split.setIsCommitted(true)
+                                        .setDigest(file.entry().getDigest())
+                                        .setIsText(file.entry().isText());
                                 file.tsvValues()
                                         .map(CommittedInputs::convertToColumns)
                                         .ifPresent(split::setTsvColumns);
@@ -98,7 +100,7 @@ public final class CommittedInputs {
                     outputUri,
                     uri.substring(index + 1, uri.lastIndexOf('/') + 1),
                     /* recursive= */ false);
-            if (file != null && file.length() == length) {
+            if (file != null && file.entry().length() == length) {
                 return Optional.of(file);
             }
         }
@@ -122,9 +124,7 @@ public final class CommittedInputs {
                             : null;
             if (manifest != null) {
                 for (OutputManifest.Entry file : manifest.files()) {
-                    ListedFile listed =
-                            new ListedFile(
-                                    file.length(), file.getDigest(), manifest.findTsvValues(file));
+                    ListedFile listed = new ListedFile(file, manifest.findTsvValues(file));
                     filesByPath.put(file.path(), listed);
                     filesByPath.put(file.object(), listed);
                 }

@@ -125,6 +125,7 @@ public final class SourceReader {
                                                 .toBuilder()
                                                 .setTsvColumns(file.getTsvColumns())
                                                 .setIsCommitted(file.getIsCommitted())
+                                                .setIsText(file.getIsText())
                                                 .build())
                         .toList();
         List<InputSplit> laterObjects = new ArrayList<>(splits);

@@ -9,7 +9,7 @@ import java.io.IOException;
 
 /**
  * One record per line of UTF-8 text. Empty lines are records, except at the end of a file that is
- * not a part of a job's output.
+ * not a job's text output.
  */
 public final class TextFormat implements InputFormat<String> {
     @Override
@@ -24,11 +24,12 @@ public final class TextFormat implements InputFormat<String> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
-        boolean isPart = WrittenColumns.isCommittedPart(split);
-        try (LineReader lines = isPart ? LineReader.openVerbatim(split) : LineReader.open(split)) {
+        boolean isVerbatim = WrittenColumns.isWrittenText(split);
+        try (LineReader lines =
+                isVerbatim ? LineReader.openVerbatim(split) : LineReader.open(split)) {
             long emptyLineCount = 0;
             while (lines.readLine()) {
-                if (lines.getLength() == 0 && !isPart) {
+                if (lines.getLength() == 0 && !isVerbatim) {
                     emptyLineCount++;
                 } else {
                     emitEmptyLines(emptyLineCount, output);

@@ -113,14 +113,10 @@ public final class TsvFormat<T> implements InputFormat<T> {
         }
     }
 
-    private LineReader openLines(FileSplit split) throws IOException {
-        // readHeader recognizes a binary file, so a file with a header need not be a part.
-        boolean isVerbatim =
-                hasHeader
-                        ? WrittenColumns.isCommitted(split)
-                        : WrittenColumns.isDescribed(split)
-                                || WrittenColumns.isCommittedPart(split);
-        return isVerbatim ? LineReader.openVerbatim(split) : LineReader.open(split);
+    private static LineReader openLines(FileSplit split) throws IOException {
+        return WrittenColumns.isWrittenText(split)
+                ? LineReader.openVerbatim(split)
+                : LineReader.open(split);
     }
 
     /** Returns the number of fields, or 0 at the end of the split. */

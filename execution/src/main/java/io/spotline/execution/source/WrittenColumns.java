@@ -5,7 +5,6 @@ import io.spotline.api.TabFields;
 import io.spotline.api.TsvOptions;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
-import io.spotline.storage.StorageUris;
 import java.lang.reflect.RecordComponent;
 import java.util.BitSet;
 import java.util.Optional;
@@ -52,12 +51,11 @@ final class WrittenColumns {
     }
 
     /**
-     * Returns whether the file is a committed part with lines, none of which is padding or a
+     * Returns whether a manifest lists the file as written lines, so that none is padding or a
      * signature.
      */
-    static boolean isCommittedPart(FileSplit split) {
-        String name = StorageUris.getFileName(split.getFileUri());
-        return isCommitted(split) && name.matches("part-\\d{5}.*") && !name.endsWith(".parquet");
+    static boolean isWrittenText(FileSplit split) {
+        return getObject(split).getIsText();
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
