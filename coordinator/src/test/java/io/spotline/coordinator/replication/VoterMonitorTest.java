@@ -95,13 +95,18 @@ class VoterMonitorTest {
                                 .getSuccess())
                 .isTrue();
 
+        long electionStartNanos = System.nanoTime();
+        // A follower becomes a candidate again after its timeout, so polling can miss that role.
         waitUntil(
-                "the candidate is a follower",
+                "the candidate has changed its role",
                 () -> {
                     monitor.checkVoters();
-                    return division.getInfo().isFollower();
+                    long electionMillis = (System.nanoTime() - electionStartNanos) / 1_000_000;
+                    return division.getInfo().getRoleInfoProto().getRoleElapsedTimeMs()
+                            < electionMillis;
                 });
 
+        assertThat(division.getInfo().isLeader()).isFalse();
         assertThat(monitor.isInMinority()).isTrue();
     }
 
