@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
 import io.spotline.storage.StoreUnavailableException;
 import io.spotline.testbed.store.FaultRule.Action;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads without a reply, to a store that answers other requests. */
 class StalledUploadTest extends StoreServerFixture {
@@ -38,6 +42,31 @@ class StalledUploadTest extends StoreServerFixture {
             assertThat(client.putIfAbsent(URI_TEXT, new byte[1])).isFalse();
         }
         assertThat(store.readBytes(URI_TEXT)).isEqualTo(content);
+    }
+
+    @Test
+    @ExpectedToFail("A store can need minutes for a completion, so its timeout is extended at once")
+    void repeatsAMultipartCompletionWithoutExtendingItsTimeout() throws Exception {
+        Path file = Files.write(directory.resolve("file"), generateBytes(11 << 20));
+        faults.addRule(createRule("POST", "object", Action.HOLD_AFTER).withSkip(1));
+        try (ObjectStore client =
+                ObjectStores.createStore(
+                        server.getS3Config()
+                                .withPartBytes(5 << 20)
+                                .withTimeouts(STALL_TIMEOUT, StoreFixtures.TIMEOUT))) {
+            Future<?> upload =
+                    startTask(
+                            () -> {
+                                client.putFile(URI_TEXT, file);
+                                return true;
+                            });
+            waitUntil(
+                    "the upload has ended or its timeout was extended twice",
+                    () -> upload.isDone() || readRequestLog("HEAD_BUCKET").size() >= 2);
+            faults.releaseAllRequests();
+            upload.get();
+        }
+        assertThat(readRequestLog("HEAD_BUCKET")).isEmpty();
     }
 
     @Test
