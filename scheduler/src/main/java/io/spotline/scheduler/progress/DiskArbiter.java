@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * Ends the deadlock of jobs that each wait for the disk space of the other's data. The job with the
  * lowest priority, or the youngest, loses its files on the workers and is suspended until the first
- * has ended. The stages of one job take turns in the same way, if they do not fit together.
+ * has ended. A job that is stalled for another cause is evicted before it. The stages of one job
+ * take turns in the same way, if they do not fit together.
  */
 public final class DiskArbiter {
     /** Evictions, deletions and the running attempts of other jobs get this long to free a disk. */
@@ -61,7 +62,9 @@ public final class DiskArbiter {
     public void resolveDeadlock(Collection<JobRun> jobs) {
         long nowMicros = outbox.getNowMicros();
         for (JobRun job : jobs) {
-            if (job.awaitedJob != null && !jobs.contains(job.awaitedJob)) {
+            if (job.awaitedJob != null
+                    && (!jobs.contains(job.awaitedJob)
+                            || updateResumptionTime(job, job.awaitedJob) <= nowMicros)) {
                 job.awaitedJob = null;
             } else if (job.awaitedJob != null) {
                 // Transfers that were in flight at the suspension can end after it.
@@ -74,14 +77,61 @@ public final class DiskArbiter {
                         .filter(job -> isStalledOnFullDisks(job, DEADLOCK_TIMEOUT_MICROS))
                         .sorted(Comparator.comparingInt(JobRun::getPriority).reversed())
                         .toList();
-        if (blockedJobs.size() > 1 && !expectedWorkers.isMissingWorkerSince(nowMicros)) {
-            blockedJobs.forEach(this::clearFullDisk);
-            suspendJob(blockedJobs.getLast(), blockedJobs.getFirst());
+        if (blockedJobs.isEmpty() || expectedWorkers.isMissingWorkerSince(nowMicros)) {
+            return;
         }
+        JobRun firstJob = blockedJobs.getFirst();
+        JobRun evictedJob =
+                jobs.stream()
+                        .filter(job -> holdsIdleData(job, firstJob))
+                        .min(Comparator.comparingInt(JobRun::getPriority))
+                        .orElse(blockedJobs.getLast());
+        if (evictedJob != firstJob) {
+            blockedJobs.forEach(this::clearFullDisk);
+            suspendJob(evictedJob, firstJob);
+        }
+    }
+
+    /**
+     * A job that lacks workers keeps its progress, unless {@code blockedJob} has a higher priority.
+     */
+    private boolean holdsIdleData(JobRun job, JobRun blockedJob) {
+        return isStalledWithoutFullDisk(job)
+                && !job.isEnding
+                && (!outages.affectsJob(job) || job.getPriority() < blockedJob.getPriority())
+                && job.stages.stream()
+                        .flatMap(StageRun::streamFiles)
+                        .anyMatch(file -> !file.holders.isEmpty());
+    }
+
+    /** A job with a silent attempt is reported as stalled, but may finish by itself. */
+    private static boolean isStalledWithoutFullDisk(JobRun job) {
+        return !job.stallReason.isEmpty()
+                && job.fullDiskMicros == Long.MAX_VALUE
+                && job.awaitedJob == null
+                && job.runningStages.stream()
+                        .flatMap(stage -> stage.attempts.stream())
+                        .noneMatch(
+                                attempt ->
+                                        attempt.hasStarted
+                                                && !attempt.isBlocked
+                                                && attempt.task.failures == null);
+    }
+
+    /**
+     * Returns when {@code job} resumes, which each call postpones unless {@code awaitedJob} is
+     * stalled for a cause of its own.
+     */
+    private long updateResumptionTime(JobRun job, JobRun awaitedJob) {
+        if (!isStalledWithoutFullDisk(awaitedJob) || outages.affectsJob(job)) {
+            job.resumptionMicros = outbox.getNowMicros() + DEADLOCK_TIMEOUT_MICROS;
+        }
+        return job.resumptionMicros;
     }
 
     private void suspendJob(JobRun job, JobRun awaitedJob) {
         job.awaitedJob = awaitedJob;
+        job.resumptionMicros = outbox.getNowMicros() + DEADLOCK_TIMEOUT_MICROS;
         outbox.logMessage(
                 job.id, "the disks cannot hold the data of all jobs; evicting this one's");
         evictStages(job.stages);

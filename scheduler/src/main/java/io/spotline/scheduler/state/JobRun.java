@@ -154,6 +154,9 @@ public final class JobRun {
     /** The job to which this one has left the disks. Until its end, no work is started. */
     public @Nullable JobRun awaitedJob;
 
+    /** When the job stops waiting for a stalled {@link #awaitedJob}. */
+    public long resumptionMicros;
+
     /** Since when the store has refused the object of a file, although it delivers others. */
     public final Map<Partition, Long> unreadableMicrosByFile = new HashMap<>();
 
