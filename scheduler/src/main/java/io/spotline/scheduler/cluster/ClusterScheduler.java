@@ -31,6 +31,7 @@ import io.spotline.scheduler.report.ComputeReconciler;
 import io.spotline.scheduler.report.JobReports;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Outbox;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.StageRun;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.ArrayDeque;
@@ -274,7 +275,17 @@ public final class ClusterScheduler implements Scheduler {
 
     private void applyTransfer(WorkerState worker, TransferFinished result) {
         if (components.inheritedCopies.hasRestore(result.getTransferId())) {
-            reconciler.adoptStoreCopy(() -> components.workerEvents.applyTransfer(worker, result));
+            reconciler.adoptStoreCopy(
+                    () -> {
+                        components.workerEvents.applyTransfer(worker, result);
+                        if (components.inheritedCopies.findRestoredFile(result.getTransferId())
+                                        instanceof Piece piece
+                                && !piece.isRun()
+                                && piece.task.partition.hasResult) {
+                            // The task's first result has included the time of this piece.
+                            components.divisions.consumePiece(piece);
+                        }
+                    });
             components.inheritedCopies.finishRestore(result);
         } else {
             components.workerEvents.applyTransfer(worker, result);

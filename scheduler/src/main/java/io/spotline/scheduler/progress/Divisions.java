@@ -263,12 +263,18 @@ public final class Divisions {
         for (Piece piece : head.sentPieces) {
             if (piece.isConsumed) {
                 reusedMicros += piece.computeMicros;
-            } else if (piece.isCurrent()) {
-                piece.isConsumed = true;
-                piece.stage.addPieceMicros(-piece.computeMicros);
             }
+            consumePiece(piece);
         }
         return reusedMicros;
+    }
+
+    /** Records that a result of its task includes the time of {@code piece}. Idempotent. */
+    public void consumePiece(Piece piece) {
+        if (!piece.isConsumed && piece.isCurrent()) {
+            piece.isConsumed = true;
+            piece.stage.addPieceMicros(-piece.computeMicros);
+        }
     }
 
     /**

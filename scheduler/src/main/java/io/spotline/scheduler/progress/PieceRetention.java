@@ -3,6 +3,7 @@ package io.spotline.scheduler.progress;
 import io.spotline.scheduler.state.Division;
 import io.spotline.scheduler.state.JobRun;
 import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.state.Piece;
 import io.spotline.scheduler.state.Task;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +11,8 @@ import java.util.Map;
 
 /**
  * Keeps the pieces of a finished task while its head's worker has the only copy of the result. The
- * loss of that worker then repeats the head's range, and not the whole task.
+ * loss of that worker then repeats the head's range, and not the whole task. Pieces with store
+ * copies are kept until the result is in the store too.
  */
 public final class PieceRetention {
     /** Pieces cannot be evicted, so they must not wait for a copy that finds no disk space. */
@@ -32,9 +34,12 @@ public final class PieceRetention {
                         || division.getCopyCount() > 1
                         || (task.stage.job.policy.makesCopies()
                                 && task.stage.copies.chosenCount == 0);
+        boolean awaitsUpload =
+                !task.stage.isSink()
+                        && !result.isRestorable()
+                        && division.getPieces().stream().anyMatch(Piece::hasStoreCopy);
         division.isRetained =
-                isSingleCopy
-                        && expectsCopy
+                ((isSingleCopy && expectsCopy) || awaitsUpload)
                         && !task.stage.job.isEnding
                         && division.getPieces().stream()
                                 .anyMatch(

@@ -104,10 +104,17 @@ public final class InheritedStoreCopies {
     }
 
     private static boolean needsRestore(Entry entry) {
+        boolean isUnfinished =
+                !entry.stage.progress.isCompletionProposed
+                        && !entry.stage.partitions.get(entry.copy.getPartitionIndex()).hasResult;
         return !entry.stage.job.isEnding
-                && !entry.stage.progress.isCompletionProposed
-                && !entry.stage.partitions.get(entry.copy.getPartitionIndex()).hasResult
+                && (isUnfinished || isPieceOfLostResult(entry))
                 && findFile(entry) == null;
+    }
+
+    private static boolean isPieceOfLostResult(Entry entry) {
+        Partition result = entry.stage.job.findPartition(entry.createKey());
+        return entry.copy.getPieceId() != 0 && result != null && result.mustBeComputed();
     }
 
     private static @Nullable Partition findFile(Entry entry) {
@@ -148,6 +155,11 @@ public final class InheritedStoreCopies {
 
     public boolean hasRestore(long transferId) {
         return restoresById.containsKey(transferId);
+    }
+
+    /** Returns the accepted file, if any, of a transfer of {@link #hasRestore}. */
+    public @Nullable Partition findRestoredFile(long transferId) {
+        return findFile(Objects.requireNonNull(restoresById.get(transferId)).entry);
     }
 
     /** Call for a transfer of {@link #hasRestore}, after its file, if any, has been accepted. */

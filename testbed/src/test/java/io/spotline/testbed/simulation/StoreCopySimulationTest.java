@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class StoreCopySimulationTest {
@@ -28,6 +29,7 @@ class StoreCopySimulationTest {
     /** The form in which the expensive stage's finished work exists before that stage ends. */
     enum FileKind {
         PIECES,
+        SHUFFLED_PIECES,
         RUNS,
         PARTITIONS
     }
@@ -50,7 +52,7 @@ class StoreCopySimulationTest {
                         0,
                         0,
                         switch (kind) {
-                            case PIECES -> batches;
+                            case PIECES, SHUFFLED_PIECES -> batches;
                             case RUNS -> batches.withRuns(RunBoundaries.RUN_BOUNDARIES_ANY);
                             case PARTITIONS -> DivisionProfile.NONE;
                         });
@@ -71,14 +73,14 @@ class StoreCopySimulationTest {
     }
 
     /** Returns the loss of all workers at once, and their replacement 10 s later. */
-    private static List<TraceEvent> replaceFleet() {
+    private static List<TraceEvent> replaceFleet(double lossSeconds) {
         return IntStream.range(0, 2 * WORKER_COUNT)
                 .mapToObj(
                         index ->
                                 index < WORKER_COUNT
-                                        ? new TraceEvent(LOSS_SECONDS, Kind.REVOKE, index, 0)
+                                        ? new TraceEvent(lossSeconds, Kind.REVOKE, index, 0)
                                         : new TraceEvent(
-                                                LOSS_SECONDS + 10,
+                                                lossSeconds + 10,
                                                 Kind.RESTORE,
                                                 index - WORKER_COUNT,
                                                 0))
@@ -113,20 +115,20 @@ class StoreCopySimulationTest {
     void expensiveSmallFilesSurviveTheReplacementOfTheFleet(FileKind kind) {
         JobProfile job = createJob(kind, SMALL_OUTPUT_BYTES);
 
-        SimulationResult result = runJob(job, PolicyKind.ADAPTIVE, replaceFleet());
+        SimulationResult result = runJob(job, PolicyKind.ADAPTIVE, replaceFleet(LOSS_SECONDS));
 
         assertThat(computeWorkFactor(result)).isLessThan(1.2);
         assertThat(result.report().getRestoredPartitionCount()).isPositive();
         assertThat(result.report().getDecisionsList())
                 .anyMatch(decision -> decision.containsInputs("file_work_seconds"));
-        assertThat(computeWorkFactor(runJob(job, PolicyKind.COPIES_3, replaceFleet())))
+        assertThat(computeWorkFactor(runJob(job, PolicyKind.COPIES_3, replaceFleet(LOSS_SECONDS))))
                 .isGreaterThan(1.5);
     }
 
     @ParameterizedTest
     @EnumSource
     void storeCopiesSurviveTheLossOfTheFleetAndTheLeader(FileKind kind) {
-        List<TraceEvent> events = new ArrayList<>(replaceFleet());
+        List<TraceEvent> events = new ArrayList<>(replaceFleet(LOSS_SECONDS));
         events.add(WORKER_COUNT, new TraceEvent(LOSS_SECONDS + 7, Kind.KILL_LEADER, 0, 1));
 
         SimulationResult result =
@@ -143,13 +145,31 @@ class StoreCopySimulationTest {
     @ParameterizedTest
     @EnumSource
     void newLeaderCopiesTheFilesThatWorkersReport(FileKind kind) {
-        List<TraceEvent> events = new ArrayList<>(replaceFleet());
+        List<TraceEvent> events = new ArrayList<>(replaceFleet(LOSS_SECONDS));
         events.addFirst(new TraceEvent(LOSS_SECONDS - 15, Kind.KILL_LEADER, 0, 1));
 
         SimulationResult result =
                 runJob(createJob(kind, SMALL_OUTPUT_BYTES), PolicyKind.ADAPTIVE, events);
 
         assertThat(computeWorkFactor(result)).isLessThan(1.2);
+    }
+
+    @ParameterizedTest(name = "killsLeader={0}, delaySeconds={1}")
+    @CsvSource({"false, 0.05", "true, 0.05", "false, 0.15", "true, 0.15"})
+    void piecesOfAFinishedTaskSurviveUntilItsCheckpoint(boolean killsLeader, double delaySeconds) {
+        JobProfile job = createJob(FileKind.SHUFFLED_PIECES, SMALL_OUTPUT_BYTES);
+        double endSeconds =
+                runJob(job, PolicyKind.ADAPTIVE, List.of()).report().getStages(0).getEndSeconds();
+        List<TraceEvent> events = new ArrayList<>(replaceFleet(endSeconds + delaySeconds));
+        if (killsLeader) {
+            events.addFirst(new TraceEvent(endSeconds + delaySeconds, Kind.KILL_LEADER, 0, 1));
+        }
+
+        SimulationResult result = runJob(job, PolicyKind.ADAPTIVE, events);
+
+        assertThat(computeWorkFactor(result)).isLessThan(1.2);
+        assertThat(result.report().getComputeSeconds() / WORK_SECONDS)
+                .isCloseTo(computeWorkFactor(result), within(0.1));
     }
 
     @Test
