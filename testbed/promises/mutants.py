@@ -158,8 +158,8 @@ MUTANTS = {
     ),
     "accounting": Mutant(
         "JobReports",
-        "job.updateComputeSeconds(nowMicros)",
-        "job.updateComputeSeconds(nowMicros) / 1000",
+        "job.estimateComputeSeconds(nowMicros)",
+        "job.estimateComputeSeconds(nowMicros) / 1000",
         "coordinator_pause",
     ),
     "monotonic_times": Mutant(
