@@ -12,7 +12,7 @@ Perl's `=>`, in a sourced file, with a quoted glob or backticks, or after an int
 - **Oracle:** 27 Bash, Python, Perl, awk and Node scripts ran under `strace -f`. The first version missed a read in nine, and six of those are fixed.
   The other three build a name from parts: `${NAME}tool`, `cd /; cat data/x` and `os.path.join("/", "data")`. Six run again although unchanged.
 - **Cost:** A word that happens to name a program, a variable or an adjacent file counts, so a change of that fails the resumed job, with the `--rerun` to add.
-- **The promise checker** took its hang trigger by reading a directory, so its pipe stages were never reused. It now takes it with `mkdir`.
+- **The promise checker** took its hang trigger by reading a directory, so its pipe stages were never reused. It now takes it with `mkdir`, and its resumable jobs have a pipe whose reuse it requires.
 - **Tests:** `ScriptCorpusTest` and `ProgramDigesterTest`.
 
 ## What no scan can cover

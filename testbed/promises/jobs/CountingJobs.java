@@ -42,7 +42,10 @@ final class CountingJobs {
         pipeline.allowBadRecords(100, "rejects");
         long salt = kind.equals("resumable_salted") ? 1 : 0;
         boolean isFailing = kind.startsWith("resumable_failing");
-        Dataset<Row> source = pipeline.readTsv(pipeline.getArgument("input"), Row.class);
+        // The check `resumption` requires the reuse of the first stage, and so of its command.
+        Dataset<Row> source =
+                SlowJobs.defineIdentityPipe(
+                        pipeline.readTsv(pipeline.getArgument("input"), Row.class));
         Dataset<Row> early =
                 CheckedJob.mixKeys(
                         countRows(pipeline, log.addProbe(source, "read"), 0), log, "mix1");

@@ -79,8 +79,14 @@ final class SlowJobs {
     static Dataset<Row> defineSlowPipe(Dataset<Row> rows, TaskLog log) {
         return rows.pipe(
                         Command.create("number-lines").withBatchBytes(BATCH_BYTES),
-                        row -> formatRow(row, log))
+                        row -> formatRow(row, log.getRowDelayMicros()))
                 .map(Row.class, line -> logRow(parseRow(line), OPERATOR_NAME, log));
+    }
+
+    /** Returns the rows unchanged and without a delay. The line's number follows the last colon. */
+    static Dataset<Row> defineIdentityPipe(Dataset<Row> rows) {
+        return rows.pipe(Command.create("number-lines"), row -> formatRow(row, 0) + ":")
+                .map(Row.class, line -> parseRow(line.substring(0, line.lastIndexOf(':'))));
     }
 
     static Row delayRow(Row row, TaskLog log) {
@@ -100,11 +106,11 @@ final class SlowJobs {
     }
 
     /** The delay has a fixed width, so it does not move the boundaries of batches. */
-    private static String formatRow(Row row, TaskLog log) {
+    private static String formatRow(Row row, long delayMicros) {
         return String.format(
                 Locale.ROOT,
                 "%06d\t%d\t%d\t%s\t%s",
-                log.getRowDelayMicros(),
+                delayMicros,
                 row.id(),
                 row.key(),
                 row.value(),

@@ -17,9 +17,7 @@ final class NameScanner {
     private static final Pattern NATIVE_MODULE_NAME = Pattern.compile(".*\\.(so|node)");
     private static final Pattern HOME_LOOKUP =
             Pattern.compile("(?m)(^|[;&]) *cd *($|[;&])|\\bHOME\\b|\\bhome(dir)?\\(|['\"]~/?['\"]");
-    private static final Pattern OWN_LOCATION =
-            Pattern.compile(
-                    "dirname|BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta");
+
     private static final Pattern PARENT_OR_WILDCARD =
             Pattern.compile(
                     "\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname"
@@ -64,11 +62,11 @@ final class NameScanner {
 
     /** Adds what the text names relative to {@code directory}, which holds it or its importer. */
     void addAdjacentFiles(Path directory) throws IOException {
-        boolean usesOwnLocation = OWN_LOCATION.matcher(text.code).find();
-        if (usesOwnLocation && PARENT_OR_WILDCARD.matcher(text.code).find()) {
+
+        if (text.usesOwnLocation && PARENT_OR_WILDCARD.matcher(text.code).find()) {
             keys.add(UNPROVEN_NAME);
         }
-        findFiles(directory, usesOwnLocation).forEach(file -> keys.add(file.toString()));
+        findFiles(directory, text.usesOwnLocation).forEach(file -> keys.add(file.toString()));
     }
 
     /** If the text {@code computesPaths} in the directory, prefixes and directories count too. */

@@ -2,6 +2,7 @@ package io.spotline.execution.external;
 
 import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
 
+import io.spotline.protocol.ProgramVersions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,9 @@ import java.util.regex.Pattern;
  * where a path ends, so the syntax around it is irrelevant.
  */
 final class PathScanner {
+    /** A command usually opens few of the files that a table lists. */
+    private static final long MAX_LISTED_BYTES = 256 << 20;
+
     private static final int MAX_NAME_LENGTH = 255;
     private static final int MAX_DEPTH = 64;
     private static final Path ROOT = Path.of("/");
@@ -38,12 +42,25 @@ final class PathScanner {
     private final CommandEnvironment environment;
     private final Set<String> rootNames;
     private final BitSet followedSlashIndexes = new BitSet();
+    private long remainingBytes;
 
     PathScanner(ScriptText text, CommandEnvironment environment) throws IOException {
         this.code = text.code;
         this.environment = environment;
+        remainingBytes =
+                switch (text.kind) {
+                    case DATA -> MAX_LISTED_BYTES;
+                    case TRUNCATED_DATA -> -1;
+                    default -> Long.MAX_VALUE;
+                };
         rootNames = FileDigests.listNames(ROOT);
         for (int index = code.indexOf('/'); index >= 0; index = code.indexOf('/', index + 1)) {
+            if (keys.size() > ProgramVersions.MAX_FILE_COUNT) {
+                keys.add(UNPROVEN_NAME);
+            }
+            if (keys.contains(UNPROVEN_NAME)) {
+                return;
+            }
             if (!followedSlashIndexes.get(index)) {
                 try {
                     followPath(
@@ -85,7 +102,12 @@ final class PathScanner {
     private void addMatch(Path directory, String name, int end, boolean isPathStart) {
         Path path = directory.resolve(name);
         if (FileDigests.isStoredFile(path)) {
-            keys.add(path.toString());
+            if (keys.add(path.toString())) {
+                remainingBytes -= path.toFile().length();
+            }
+            if (remainingBytes < 0) {
+                keys.add(UNPROVEN_NAME);
+            }
         } else if (Files.isDirectory(path)) {
             if (code.startsWith("/", end) && path.getNameCount() < MAX_DEPTH) {
                 followedSlashIndexes.set(end);

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The transitive dependencies of one key: what a variable's value or a file's text names, a
@@ -52,20 +53,20 @@ final class ProgramDependencies {
     /** The files that count by their content. */
     final Set<Path> files = new LinkedHashSet<>();
 
-    /** The files that have the name of a log. They are no part of the digest. */
+    /** The logs that a text names in full. They are no part of the digest. */
     final Set<Path> logs = new HashSet<>();
 
     /** Those of {@link #files} that are neither programs nor scripts. */
     final Set<Path> dataFiles = new HashSet<>();
 
-    /** The {@link ScriptText#pathWords} of the scripts. */
-    final Set<String> pathWords = new HashSet<>();
+    final List<ScriptText> texts = new ArrayList<>();
 
     private final CommandEnvironment environment;
     private final List<String> keys = new ArrayList<>();
     private final Set<String> visitedKeys = new HashSet<>();
     private final Set<Path> scriptDirectories = new LinkedHashSet<>();
     private final List<String> values = new ArrayList<>();
+    private long characterCount;
 
     ProgramDependencies(String key, CommandEnvironment environment) {
         this.environment = environment;
@@ -95,7 +96,9 @@ final class ProgramDependencies {
     }
 
     boolean isProven() {
-        return !visitedKeys.contains(UNPROVEN_NAME) && keys.size() <= MAX_KEY_COUNT;
+        return !visitedKeys.contains(UNPROVEN_NAME)
+                && keys.size() <= MAX_KEY_COUNT
+                && characterCount <= ScriptText.MAX_SCRIPT_BYTES;
     }
 
     /** Returns 0 if the key denotes nothing, and no digest if the dependencies are unbounded. */
@@ -153,8 +156,10 @@ final class ProgramDependencies {
     }
 
     private void addUnnamedFile(Path file) {
-        if (!isLog(file)) {
-            values.add(FileDigests.getFileName(file));
+        values.add(FileDigests.getFileName(file));
+        if (isLog(file) && FileDigests.isStoredFile(file)) {
+            files.add(file);
+        } else {
             addKey(file.toString());
         }
     }
@@ -181,7 +186,7 @@ final class ProgramDependencies {
         }
         // The system's scripts, such as zcat, name directories in their messages and fallbacks.
         Path realFile = file.toRealPath();
-        if (realFile.startsWith("/usr/bin") || realFile.startsWith("/bin")) {
+        if (Stream.of("/usr/bin", "/usr/sbin", "/bin", "/sbin").anyMatch(realFile::startsWith)) {
             return;
         }
         NameScanner scanner = new NameScanner(text, environment);
@@ -193,10 +198,16 @@ final class ProgramDependencies {
             }
         }
         scanner.keys.forEach(this::addKey);
-        pathWords.addAll(text.pathWords);
+        texts.add(text);
+        characterCount += text.code.length();
         if (text.kind != ScriptText.Kind.SCRIPT) {
-            dataFiles.add(file);
+            if (text.parentLookups.isEmpty()) {
+                dataFiles.add(file);
+            }
             addIndexes(file);
+            if (Files.isSymbolicLink(file)) {
+                addIndexes(realFile);
+            }
         }
     }
 
@@ -206,6 +217,7 @@ final class ProgramDependencies {
         for (String name : FileDigests.listNames(file.resolveSibling("."))) {
             if (name.startsWith(baseName)
                     && (name.startsWith(fileName + ".")
+                            || (baseName.equals(fileName) && name.startsWith(fileName + "_"))
                             || INDEX_EXTENSIONS.contains(name.substring(baseName.length())))) {
                 addUnnamedFile(file.resolveSibling(name));
             }

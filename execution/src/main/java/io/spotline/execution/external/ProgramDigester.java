@@ -94,11 +94,11 @@ public final class ProgramDigester {
                                 environment));
         Set<String> keys = new HashSet<>(sideFiles.listLibraries(sideFileDirectory));
         Set<String> argumentKeys = new HashSet<>();
-        Set<String> pathWords = new HashSet<>();
-        for (ScriptText text : concatenateLists(fixedTexts, varyingTexts)) {
+        Set<ScriptText> texts = new HashSet<>(concatenateLists(fixedTexts, varyingTexts));
+        for (ScriptText text : texts) {
             NameScanner scanner = new NameScanner(text, environment);
             keys.addAll(scanner.keys);
-            pathWords.addAll(text.pathWords);
+
             if (arguments.contains(text)) {
                 argumentKeys.addAll(scanner.keys);
             }
@@ -109,11 +109,11 @@ public final class ProgramDigester {
                 keys, varyingTexts.stream().flatMap(ProgramDigester::listVariables).toList());
         return keys.size() > ProgramVersions.MAX_FILE_COUNT || keys.contains(UNPROVEN_NAME)
                 ? UNPROVEN_DIGESTS
-                : digestKeys(resolveKeys(keys, pathWords), argumentKeys);
+                : digestKeys(resolveKeys(keys, texts), argumentKeys);
     }
 
     /** Adds a key for each file whose name any of the scripts can derive from a data file. */
-    private Map<String, ProgramDependencies> resolveKeys(Set<String> keys, Set<String> pathWords)
+    private Map<String, ProgramDependencies> resolveKeys(Set<String> keys, Set<ScriptText> texts)
             throws IOException {
         Map<String, ProgramDependencies> dependenciesByKey = new HashMap<>();
         Set<Path> dataFiles = new HashSet<>();
@@ -121,15 +121,11 @@ public final class ProgramDigester {
             ProgramDependencies dependencies = new ProgramDependencies(key, environment);
             dependenciesByKey.put(key, dependencies);
             dataFiles.addAll(dependencies.dataFiles);
-            pathWords.addAll(dependencies.pathWords);
+            texts.addAll(dependencies.texts);
         }
-        for (Path file : dataFiles) {
-            for (Path sibling : DerivedNames.findSiblings(file, pathWords)) {
-                if (!dataFiles.contains(sibling)) {
-                    dependenciesByKey.computeIfAbsent(
-                            sibling.toString(), key -> new ProgramDependencies(key, environment));
-                }
-            }
+        for (String derivedKey : DerivedNames.listKeys(dataFiles, texts)) {
+            dependenciesByKey.computeIfAbsent(
+                    derivedKey, key -> new ProgramDependencies(key, environment));
         }
         return dependenciesByKey;
     }

@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The possible names in a text of any language: an argument, a variable's value or a file. */
 final class ScriptText {
@@ -22,6 +25,8 @@ final class ScriptText {
         POSSIBLE_SCRIPT,
         /** A table or a large text, in which only the paths of existing files count. */
         DATA,
+        /** The start of a larger text. If it names a file, the remainder can name others. */
+        TRUNCATED_DATA,
         ELF
     }
 
@@ -30,7 +35,24 @@ final class ScriptText {
             Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|[cm]?js|awk|lua)");
 
     private static final String ELF_MAGIC = "\177ELF";
-    private static final int MAX_SCRIPT_BYTES = 16 << 20;
+
+    /**
+     * Also limits the sum over a command's texts, whose words take about 20 times as much memory.
+     */
+    static final int MAX_SCRIPT_BYTES = 2 << 20;
+
+    private static final int MAX_WORD_LIST_BYTES = 4 << 10;
+    private static final Pattern OPERATOR = Pattern.compile("[$=(|<]| -");
+    private static final Pattern POSSIBLE_PATH = Pattern.compile("/(\\w++/|[A-Za-z_]\\w)");
+    private static final Pattern EXTENSION_REMOVAL =
+            Pattern.compile("%\\.\\*|splitext|with_suffix|\\.stem\\b|rsplit|sans_ext");
+    private static final Pattern PARENT_LOOKUP =
+            Pattern.compile("\\bdirname\\b|\\.parents?\\b(?!\\()|%/\\*");
+    private static final Pattern OWN_PATH =
+            Pattern.compile("\\$\\{?0|argv\\[0]|BASH_SOURCE|(?i:__file__)|import\\.meta");
+    private static final Pattern OWN_DIRECTORY =
+            Pattern.compile(
+                    "BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta|--file=");
     private static final int MAX_POSSIBLE_SCRIPT_BYTES = 64 << 10;
     private static final int MAX_DATA_BYTES = 1 << 20;
     private static final Pattern TABLE_NAME = Pattern.compile(".*\\.[ct]sv");
@@ -52,6 +74,11 @@ final class ScriptText {
             Pattern.compile("\\$\\{(\\w++)}\"?(?=/)|\\$(\\w++)\"?(?=/)");
 
     final Kind kind;
+    final boolean removesExtensions;
+    final boolean usesOwnLocation;
+
+    /** The lines that take the directory of a path other than the script's own. */
+    final List<String> parentLookups;
 
     /** The text without comments and written paths, and with the directories of variables. */
     final String code;
@@ -76,7 +103,13 @@ final class ScriptText {
     ScriptText(String text, Kind kind, Map<String, String> environment) {
         this.kind = kind;
         if (!canBeCode()) {
-            code = text;
+            code =
+                    text.lines()
+                            .filter(POSSIBLE_PATH.asPredicate())
+                            .collect(Collectors.joining("\n"));
+            removesExtensions = false;
+            usesOwnLocation = false;
+            parentLookups = List.of();
             return;
         }
         String uncommented = IgnoredText.removeComments(text);
@@ -86,6 +119,15 @@ final class ScriptText {
                                 environment)
                         .replace("\\ ", " ")
                         .replace("\\/", "/");
+        removesExtensions = EXTENSION_REMOVAL.matcher(code).find();
+        usesOwnLocation =
+                OWN_DIRECTORY.matcher(code).find()
+                        || (OWN_PATH.matcher(code).find() && PARENT_LOOKUP.matcher(code).find());
+        parentLookups =
+                code.lines()
+                        .flatMap(line -> Arrays.stream(line.split(";", -1)))
+                        .filter(PARENT_LOOKUP.asPredicate().and(OWN_PATH.asPredicate().negate()))
+                        .toList();
         dollarVariables.addAll(findDollarVariables(code));
         identifiers.addAll(dollarVariables);
         WORD.matcher(code).results().forEach(this::addWord);
@@ -115,15 +157,17 @@ final class ScriptText {
             return new ScriptText(parts[0], Kind.SCRIPT, environment);
         }
         String text =
-                size > MAX_DATA_BYTES || GENOMIC_FILE_NAME.matcher(name).matches()
-                        ? ""
-                        : readPrefix(file, MAX_DATA_BYTES);
+                GENOMIC_FILE_NAME.matcher(name).matches() ? "" : readPrefix(file, MAX_DATA_BYTES);
         if (text.isEmpty() || text.contains("\0")) {
             return new ScriptText("", Kind.DATA, environment);
         }
+        if (size > MAX_DATA_BYTES) {
+            return new ScriptText(text, Kind.TRUNCATED_DATA, environment);
+        }
+        int maxCodeBytes =
+                OPERATOR.matcher(text).find() ? MAX_POSSIBLE_SCRIPT_BYTES : MAX_WORD_LIST_BYTES;
         boolean isData =
-                (size > MAX_POSSIBLE_SCRIPT_BYTES && name.contains("."))
-                        || TABLE_NAME.matcher(name).matches();
+                (size > maxCodeBytes && name.contains(".")) || TABLE_NAME.matcher(name).matches();
         return new ScriptText(text, isData ? Kind.DATA : Kind.POSSIBLE_SCRIPT, environment);
     }
 
@@ -177,7 +221,8 @@ final class ScriptText {
 
     private String substituteVariable(String name, Map<String, String> environment) {
         String value = environment.getOrDefault(name, "");
-        if (!value.startsWith("/")) {
+        // A command has its own working directory.
+        if (!value.startsWith("/") || name.equals("PWD") || name.equals("OLDPWD")) {
             return "$0";
         }
         substitutedVariables.add(name);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SideFileIndex {
     private static final int MAX_LDD_COUNT = 100;
+    private static final int MAX_SCRIPT_COUNT = 256;
 
     /** Captures the extension in *.conf or ${SITE}.conf. */
     private static final Pattern COMPUTED_NAME =
@@ -29,11 +30,14 @@ public final class SideFileIndex {
 
     private final Map<String, ScriptText> textsByName = new HashMap<>();
     private @Nullable Listing listing;
+    private long characterCount;
+    private int scriptCount;
 
     /** Returns the scripts, and the files that they or {@code arguments} name, transitively. */
     synchronized List<ScriptText> listTexts(
             Path directory, List<ScriptText> arguments, CommandEnvironment environment)
             throws IOException {
+        checkLimits();
         Listing files = getListing(directory);
         List<ScriptText> texts = new ArrayList<>(arguments);
         Set<String> remainingNames = new TreeSet<>(files.names());
@@ -58,7 +62,7 @@ public final class SideFileIndex {
                 }
             }
         }
-        return texts.subList(arguments.size(), texts.size());
+        return texts.stream().skip(arguments.size()).filter(text -> !text.code.isEmpty()).toList();
     }
 
     synchronized Set<String> listLibraries(Path directory) throws IOException {
@@ -71,8 +75,20 @@ public final class SideFileIndex {
         if (text == null) {
             text = ScriptText.readFile(directory.resolve(name), environment.variables);
             textsByName.put(name, text);
+            characterCount += text.code.length();
+            scriptCount += text.canBeCode() ? 1 : 0;
+            checkLimits();
         }
         return text;
+    }
+
+    private void checkLimits() throws IOException {
+        if (characterCount > ScriptText.MAX_SCRIPT_BYTES || scriptCount > MAX_SCRIPT_COUNT) {
+            textsByName.clear();
+            throw new IOException(
+                    "side files exceed the scan's limits: characterCount=%d, scriptCount=%d"
+                            .formatted(characterCount, scriptCount));
+        }
     }
 
     /** Runs ldd only for a binary that requests a library that no earlier one has requested. */

@@ -62,6 +62,7 @@ class ProgramDigesterTest {
                 "run.sh | grep -f %s | patterns.txt",
                 "run.sh | . $(dirname $0)/settings.sh | settings.sh",
                 "score.py | from model import score | model.py",
+                "database | 1 | database_h",
                 "genome.fa | >chr1 | genome.fa.bwt"
             })
     void coversWhatANamedFileLeadsTo(String fileName, String content, String dependencyName)

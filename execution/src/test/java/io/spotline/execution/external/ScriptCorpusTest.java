@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.ProgramVersions;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,15 +36,26 @@ class ScriptCorpusTest {
         writeFile("perl/Lab/Panel.pm", "open F, '<ROOT/data/panel_1.txt';");
         variables.putAll(
                 Map.of(
-                        "PATH", directory + "/bin:/usr/bin:/bin",
-                        "HOME", directory + "/data",
-                        "REFERENCES", directory + "/data",
-                        "LOG_DIRECTORY", directory + "/logs",
-                        "PYTHONPATH", directory + "/python",
-                        "PERL5LIB", directory + "/perl",
-                        "MIN_DEPTH", "1",
-                        "HOSTNAME", "first",
-                        "USER", "first"));
+                        "PATH",
+                        directory + "/bin:/usr/bin:/bin",
+                        "HOME",
+                        directory + "/data",
+                        "REFERENCES",
+                        directory + "/data",
+                        "LOG_DIRECTORY",
+                        directory + "/logs",
+                        "PYTHONPATH",
+                        directory + "/python",
+                        "PERL5LIB",
+                        directory + "/perl",
+                        "MIN_DEPTH",
+                        "1",
+                        "PWD",
+                        directory.toString(),
+                        "HOSTNAME",
+                        "first",
+                        "USER",
+                        "first"));
     }
 
     @ParameterizedTest
@@ -89,6 +102,8 @@ class ScriptCorpusTest {
                 "cat \"ROOT/data\"/panel_1.txt",
                 "open(f'ROOT/data/{name}')",
                 "os.path.join(os.environ['REFERENCES'], name)",
+                "FILE=ROOT/data/panel_1.txt; cat $(dirname $FILE)/annotation/genes.gtf",
+                "cat $(dirname $(command -v sort))/../share/adapters.fa",
                 "cat $REFERENCES/$1"
             })
     void computedNameInADirectoryPreventsReuse(String script) throws IOException {
@@ -132,6 +147,8 @@ class ScriptCorpusTest {
                 "LOG = Path('ROOT/logs/progress.txt')\nLOG.open('a')",
                 "my $log = 'ROOT/logs/progress.txt'; open(F, '>>', $log) or die \"$log: $!\";",
                 "cd $(dirname $0); sed 's/a.*/é/'",
+                "cat $PWD/$1.txt",
+                "os.path.dirname(sys.argv[1]); os.listdir('in')",
                 "curl https://example.org/home/ $PREFIX/lib ./bin/"
             })
     void ignoresIrrelevantChanges(String script) throws IOException {
@@ -176,6 +193,67 @@ class ScriptCorpusTest {
                 recordProvenScript("PREFIX=ROOT/data/sorted; sort -o $PREFIX.$$");
 
         writeFile("data/sorted.123", "1");
+        assertThat(records).allMatch(this::isCurrent);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "PREFIX=ROOT/data/sample; cat $PREFIX.log | sample.log",
+                "MODEL=ROOT/data/panel_1.txt; cat $MODEL.err | panel_1.txt.err",
+                "FILE=ROOT/data/panel_1.txt; align -x ${FILE%.txt} | panel_1.1.bt2",
+                "align(splitext('ROOT/data/panel_1.txt')[0]) | panel_1.1.bt2"
+            })
+    void noticesAnEditOfAFileWithADerivedPrefix(String script, String name) throws IOException {
+        writeFile("data/" + name, "1");
+        List<Map<String, Long>> records = recordProvenScript(script);
+
+        writeFile("data/" + name, "2");
+        assertThat(records).noneMatch(this::isCurrent);
+    }
+
+    @Test
+    void pathInALargeTablePreventsReuse() throws IOException {
+        writeFile("config/samples.tsv", "first\tROOT/data/panel_1.txt\n".repeat(50_000));
+
+        computedNameInADirectoryPreventsReuse("cat ROOT/config/samples.tsv");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 0", "1, 300000000"})
+    void tableOfManyOrLargeFilesPreventsReuse(int fileCount, long fileSize) throws IOException {
+        StringBuilder table = new StringBuilder();
+        for (int index = 0; index < fileCount; index++) {
+            Path path = writeFile("data/" + index, "");
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                file.setLength(fileSize);
+            }
+            table.append(path).append('\n');
+        }
+        writeFile("config/samples.tsv", table.toString());
+
+        computedNameInADirectoryPreventsReuse("cat ROOT/config/samples.tsv");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rs12345, false", "depth=1, true"})
+    void limitsTheTotalCodeOfSideFiles(String line, boolean isUnproven) throws IOException {
+        for (int index = 0; index < 100; index++) {
+            writeFile("side/" + index + ".txt", (line + "\n").repeat(5000));
+        }
+
+        Map<String, Long> digests =
+                createDigester("side").digestPrograms(List.of("head $1.txt"), List.of());
+        assertThat(digests.containsKey(ProgramVersions.UNPROVEN_NAME)).isEqualTo(isUnproven);
+    }
+
+    @Test
+    @ExpectedToFail("A directory that a configuration file names can be an input")
+    void ignoresTheCreationOfAnUnusedDirectory() throws IOException {
+        List<Map<String, Long>> records = recordProvenScript("reports: ROOT/data/reports");
+
+        Files.createDirectory(directory.resolve("data/reports"));
         assertThat(records).allMatch(this::isCurrent);
     }
 
