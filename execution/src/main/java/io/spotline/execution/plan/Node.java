@@ -19,7 +19,8 @@ final class Node {
     final List<Node> parents;
     // The kind, types and parameters of the operator, for the fingerprint.
     final String signature;
-    final List<Object> functions = new ArrayList<>(1);
+    // Starts with the types of the parents' records and keys.
+    final List<Object> functions = new ArrayList<>();
     String name;
     boolean isNamedByUser;
     // For an aggregation whose last function creates the results, and is not called by the
@@ -47,6 +48,13 @@ final class Node {
         this.parents = parents;
         this.signature = signature;
         this.name = name;
+        // A function can reach the code of its arguments through an interface or a library.
+        for (Node parent : parents) {
+            functions.add(parent.recordType);
+            if (parent.operation instanceof Operation.Shuffle shuffle) {
+                functions.add(shuffle.key().keyType());
+            }
+        }
     }
 
     /**

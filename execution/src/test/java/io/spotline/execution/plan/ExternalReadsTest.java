@@ -156,6 +156,20 @@ class ExternalReadsTest {
     }
 
     @Test
+    void recordsTheReadOfAnInputRecordThatIsCalledThroughAnInterface() throws Exception {
+        String definition =
+                """
+                interface Annotated { String getAnnotation(); }
+                record Variant(long start) implements Annotated { public String getAnnotation() { return Cache.getText(); } }
+                pipeline.range(1).map(Variant.class, Variant::new).keyByLong(_ -> 0)
+                        .groupByKey(String.class, (_, variants, output) -> { for (Annotated variant : variants) output.emit(variant.getAnnotation()); })
+                        .writeText("out", line -> line);
+                """;
+
+        assertThat(runJob(definition).getLast()).containsOnlyKeys("content:" + file);
+    }
+
+    @Test
     void readOfTheDefinitionDoesNotCountForAStageThatCannotReachIt() throws Exception {
         String definition =
                 """

@@ -450,6 +450,37 @@ class StageEditTest {
                 "com.vendor.library.Library.getValue()");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "variants.map(String.class, variant -> describeObject(variant))",
+                "variants.repartition().map(String.class, variant -> describeObject(variant))",
+                "numbers.keyBy(Variant.class, Variant::new).groupByKey(String.class, (key, _, output) -> output.emit(describeObject(key)))",
+                "numbers.keyByLong(_ -> 0).join(variants.keyByLong(_ -> 0), String.class, (_, variant) -> describeObject(variant))",
+                "numbers.flatMapWithLookup(variants.keyByLong(_ -> 0), String.class, (key, table, output) -> output.emit(describeObject(table.getFirst(key))))",
+                "numbers.keyByLong(_ -> 0).aggregateByKey(Variant.class, Variant::new, (first, _) -> first, String.class, (_, variant) -> describeObject(variant))"
+            })
+    void editOfAGetterOfAnArgumentChangesTheIdentityOfAStageThatUsesALibrary(String lines)
+            throws Exception {
+        String members =
+                """
+                public record Variant(long start) { public long getPosition() { return start + EDIT; } }
+                static String describeObject(Object value) { return com.vendor.library.Library.describeObject(value); }
+                """;
+        String definition =
+                """
+                var numbers = pipeline.range(1);
+                var variants = pipeline.range(1).map(Variant.class, Variant::new);
+                %s.writeText("out", line -> line);
+                """
+                        .formatted(lines);
+        StageIdentity original = identifyStages(members, definition, "1").getLast();
+
+        assertThat(original.getUnknownOperatorName()).isEmpty();
+        assertThat(identifyStages(members, definition, "1")).endsWith(original);
+        assertThat(identifyStages(members, definition, "2")).doesNotContain(original);
+    }
+
     private void checkAddedFilterKeepsFirstStage(String members, String setup, String key)
             throws Exception {
         String definition =
