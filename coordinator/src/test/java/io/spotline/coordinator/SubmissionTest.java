@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spotline.execution.plan.PinnedInputs;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.InputDigests;
 import io.spotline.storage.StorageUris;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -131,6 +134,33 @@ class SubmissionTest extends SingleMemberFixture {
                 .setContent(ByteString.copyFrom(new byte[PinnedInputs.MAX_BYTES + 1]));
         assertError(group.postJob(pinning), "limit_exceeded", "pinned_inputs in bytes is 1048577");
         assertThat(group.listJobIds()).isEmpty();
+    }
+
+    @Test
+    void hashesLocalInputsWithinOneBudget() throws Exception {
+        SubmitRequest.Builder request =
+                repeatSink(group.createRequest("output").build(), Source.getDefaultInstance(), 2);
+        for (int index = 0; index < 2; index++) {
+            Path input = directory.resolve("input" + index);
+            try (var file = new RandomAccessFile(input.toFile(), "rw")) {
+                file.setLength(200 << 20);
+            }
+            request.getGraphBuilder()
+                    .getStagesBuilder(index)
+                    .getSourceBuilder()
+                    .setGlob(StorageUris.formatFileUri(input));
+        }
+        group.submitJob(request);
+
+        try (ScriptedWorker worker =
+                ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
+            assertThat(List.of(worker.tasks.take(), worker.tasks.take()))
+                    .map(
+                            task ->
+                                    InputDigests.lacksDigest(
+                                            InputSplits.convertToObject(task.getSplits(0))))
+                    .containsExactlyInAnyOrder(false, true);
+        }
     }
 
     private static SubmitRequest.Builder repeatSink(

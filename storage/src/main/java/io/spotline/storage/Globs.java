@@ -62,15 +62,19 @@ public final class Globs {
      * @throws ObjectNotFoundException if only some of its alternatives exist
      */
     public static List<ObjectInfo> expandGlob(ObjectStore store, String glob) throws IOException {
-        return expandGlob(store, glob, _ -> {});
+        return expandGlob(store, glob, new LocalInputs(store), _ -> {});
     }
 
     /**
-     * Also passes the URI of each S3 output around a match, with a final slash, to {@code
-     * outputListener}.
+     * Pins local files with {@code localInputs}, and passes the URI of each S3 output around a
+     * match, with a final slash, to {@code outputListener}.
      */
     public static List<ObjectInfo> expandGlob(
-            ObjectStore store, String glob, Consumer<String> outputListener) throws IOException {
+            ObjectStore store,
+            String glob,
+            LocalInputs localInputs,
+            Consumer<String> outputListener)
+            throws IOException {
         Globs expansion = new Globs(store);
         // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
         // all.
@@ -103,7 +107,7 @@ public final class Globs {
         expansion.manifestsByOutputUri.forEach(
                 (uri, manifest) -> manifest.ifPresent(_ -> outputListener.accept(uri)));
         List<ObjectInfo> objects = new ArrayList<>();
-        LocalInputs localInputs = new LocalInputs(store);
+
         for (ObjectInfo object : expansion.matches.values()) {
             IOException error = expansion.errorsByUri.get(object.logicalUri());
             if (error != null) {

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * links also set it. A file with another change time is therefore current if it still has its
  * digest.
  */
-final class LocalInputs {
-    /** Bounds the bytes that pinning one glob reads, because a submission waits for it. */
+public final class LocalInputs {
+    /**
+     * Bounds the bytes that one instance reads for all its globs, because a submission waits for
+     * it.
+     */
     static final long MAX_HASHED_BYTES = 256L << 20;
 
     private static final String SEPARATOR = "/";
@@ -37,7 +40,7 @@ final class LocalInputs {
     private final Map<Path, Map<Path, String>> digestsByOutputDirectory = new HashMap<>();
     private long remainingBytes = MAX_HASHED_BYTES;
 
-    LocalInputs(ObjectStore store) {
+    public LocalInputs(ObjectStore store) {
         this.store = store;
     }
 
@@ -60,6 +63,18 @@ final class LocalInputs {
 
     static ObjectInfo addDigest(ObjectInfo version, String digest) {
         return new ObjectInfo(version.uri(), version.length(), version.etag() + SEPARATOR + digest);
+    }
+
+    /**
+     * Returns the ETag of {@code pinned} without its digest, whose presence depends on the other
+     * inputs.
+     */
+    public static String removeDigest(ObjectInfo pinned) {
+        String etag = pinned.etag();
+        return !StorageUris.isS3Uri(pinned.uri())
+                        && etag.split(SEPARATOR, -1).length > PART_COUNT_WITHOUT_DIGEST
+                ? etag.substring(0, etag.lastIndexOf(SEPARATOR))
+                : etag;
     }
 
     /** Returns whether the ETag of {@code pinned} ends with its change time. */

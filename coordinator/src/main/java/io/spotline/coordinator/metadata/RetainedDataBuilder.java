@@ -3,24 +3,28 @@ package io.spotline.coordinator.metadata;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.MessageLite;
+import io.spotline.execution.source.InputSplits;
 import io.spotline.protocol.ConditionalStages;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.DataSaved;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedStage;
+import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.StoredFiles;
+import io.spotline.storage.LocalInputs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -65,12 +69,31 @@ public final class RetainedDataBuilder {
                             .setPlan(plan)
                             .setIdentity(graph.getStageIdentities(stages.size()));
             if (plan.hasSource()) {
-                stage.setInputDigest(digestMessages(plan.getSource().getTasksList()));
+                stage.setInputDigest(
+                        digestMessages(
+                                plan.getSource().getTasksList().stream()
+                                        .map(RetainedDataBuilder::removeLocalDigests)
+                                        .toList()));
                 stage.getPlanBuilder().getSourceBuilder().clearTasks();
             }
             stages.add(stage.build());
         }
         return stages;
+    }
+
+    /** Whether the submission has hashed a local file depends on the job's other sources. */
+    private static SourceTask removeLocalDigests(SourceTask task) {
+        SourceTask.Builder result = task.toBuilder();
+        List<InputSplit.Builder> splits = new ArrayList<>(result.getSplitsBuilderList());
+        if (result.hasFirstObject()) {
+            splits.add(result.getFirstObjectBuilder());
+        }
+        splits.forEach(
+                split ->
+                        split.setEtag(
+                                LocalInputs.removeDigest(
+                                        InputSplits.convertToObject(split.build()))));
+        return result.build();
     }
 
     public static long digestRelease(StageGraph graph) {

@@ -17,6 +17,7 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.storage.CommittedOutputs;
+import io.spotline.storage.LocalInputs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
@@ -187,6 +188,7 @@ public final class SubmissionPlanner {
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         // Sources with the same glob must see the same versions of the same objects.
         Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
+        LocalInputs localInputs = new LocalInputs(store);
         long fileCount = 0;
         long planBytes = submission.getSerializedSize();
         for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
@@ -197,7 +199,7 @@ public final class SubmissionPlanner {
             Source source = graph.getStages(stageIndex).getSource();
             List<InputSplit> objects = objectsByGlob.get(source.getGlob());
             if (objects == null) {
-                objects = listInputs(source.getGlob());
+                objects = listInputs(source.getGlob(), localInputs);
                 objectsByGlob.put(source.getGlob(), objects);
             }
             fileCount += objects.size();
@@ -223,10 +225,10 @@ public final class SubmissionPlanner {
                 .build();
     }
 
-    private List<InputSplit> listInputs(String glob) throws IOException {
+    private List<InputSplit> listInputs(String glob, LocalInputs localInputs) throws IOException {
         List<InputSplit> objects;
         try {
-            objects = CommittedInputs.expandGlob(store, glob);
+            objects = CommittedInputs.expandGlob(store, glob, localInputs);
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {

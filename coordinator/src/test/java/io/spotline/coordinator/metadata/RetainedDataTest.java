@@ -8,6 +8,7 @@ import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.DataSaved;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
@@ -16,6 +17,7 @@ import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResolved;
@@ -33,6 +35,26 @@ class RetainedDataTest {
 
     /** The state after each record, as a member or the decision log can have it. */
     private final List<StateImage> images = new ArrayList<>();
+
+    @Test
+    void ignoresWhetherALocalInputWasHashed() {
+        assertThat(digestLocalInput("version/1/5"))
+                .isEqualTo(digestLocalInput("version/1/5/0123456789abcdef"))
+                .isNotEqualTo(digestLocalInput("version/1/6"));
+    }
+
+    private static long digestLocalInput(String etag) {
+        InputSplit split = InputSplit.newBuilder().setUri("file:///input").setEtag(etag).build();
+        StageGraph.Builder graph = StageGraph.newBuilder();
+        graph.addStageIdentitiesBuilder();
+        graph.addStagesBuilder()
+                .getSourceBuilder()
+                .setGlob("file:///input")
+                .addTasksBuilder()
+                .addSplits(split)
+                .setFirstObject(split);
+        return RetainedDataBuilder.describeStages(graph.build()).getFirst().getInputDigest();
+    }
 
     @Test
     void keepsSavedCheckpointsAndSavesTheFrontier() {

@@ -34,6 +34,7 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.FileLists;
+import io.spotline.storage.LocalInputs;
 import io.spotline.storage.LocalManifests;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
@@ -246,7 +247,7 @@ public final class LocalRunner {
         List<InputSplit> objects = new ArrayList<>();
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            objects.addAll(CommittedInputs.expandGlob(store, glob));
+            objects.addAll(CommittedInputs.expandGlob(store, glob, new LocalInputs(store)));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }

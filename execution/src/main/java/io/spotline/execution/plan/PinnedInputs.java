@@ -13,6 +13,7 @@ import io.spotline.protocol.message.PinnedFile;
 import io.spotline.protocol.message.PinnedInput;
 import io.spotline.storage.Globs;
 import io.spotline.storage.IndexFiles;
+import io.spotline.storage.LocalInputs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.StorageUris;
@@ -48,6 +49,7 @@ public final class PinnedInputs {
     }
 
     private final @Nullable ObjectStore store;
+    private final @Nullable LocalInputs localInputs;
     private final Map<Key, PinnedInput> inputsByKey = new LinkedHashMap<>();
     private final Map<String, List<?>> loadedRecordsByGlob =
             Collections.synchronizedMap(new LinkedHashMap<>());
@@ -56,11 +58,13 @@ public final class PinnedInputs {
 
     PinnedInputs(ObjectStore store) {
         this.store = store;
+        this.localInputs = new LocalInputs(store);
     }
 
     /** Serves only the {@code submittedInputs}. */
     PinnedInputs(List<PinnedInput> submittedInputs) {
         this.store = null;
+        this.localInputs = null;
         submittedInputs.forEach(
                 input -> inputsByKey.put(new Key(input.getGlob(), input.getHeaderFormat()), input));
     }
@@ -205,7 +209,7 @@ public final class PinnedInputs {
 
     private PinnedInput pinInput(Key key, Loader loader) {
         String glob = key.glob();
-        if (store == null) {
+        if (store == null || localInputs == null) {
             throw new IllegalArgumentException(
                     "define loads glob=%s on a worker, but loaded only %s at submission"
                             .formatted(
@@ -213,7 +217,11 @@ public final class PinnedInputs {
         }
         try {
             List<ObjectInfo> objects =
-                    Globs.expandGlob(store, StorageUris.resolveGlob(glob, Path.of("")));
+                    Globs.expandGlob(
+                            store,
+                            StorageUris.resolveGlob(glob, Path.of("")),
+                            localInputs,
+                            _ -> {});
             if (objects.isEmpty()) {
                 throw new IllegalArgumentException("No file matches glob=" + glob);
             }

@@ -4,6 +4,7 @@ import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.DeniedManifests;
 import io.spotline.storage.Globs;
+import io.spotline.storage.LocalInputs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputManifest;
@@ -44,9 +45,10 @@ public final class CommittedInputs {
     /**
      * Like {@link #convertToSplits} for {@link Globs#expandGlob}, which finds the outputs on S3.
      */
-    public static List<InputSplit> expandGlob(ObjectStore store, String glob) throws IOException {
+    public static List<InputSplit> expandGlob(
+            ObjectStore store, String glob, LocalInputs localInputs) throws IOException {
         Set<String> outputUris = new HashSet<>();
-        List<ObjectInfo> objects = Globs.expandGlob(store, glob, outputUris::add);
+        List<ObjectInfo> objects = Globs.expandGlob(store, glob, localInputs, outputUris::add);
         return new CommittedInputs(
                         store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
                 .convertObjects(objects);
