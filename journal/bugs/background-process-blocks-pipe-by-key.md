@@ -17,4 +17,5 @@
 - Why the run cannot succeed: `(until finished; do date; sleep 30; done; fetch >>out.txt) >log &` has the same processes, descriptors and writes as a
   monitor until its last step. Any rule that accepts the monitor commits that truncated `out.txt`.
 - Cost: A new job with such a monitor needs `setsid`. A real writer that uses under 5% of a core for 30 minutes needs `wait`.
-- Test: `PipeTest.killsAndNamesABackgroundProcessThatLogsForever`, which replaces the expected failure `finishesDespiteABackgroundProcessThatLogsForever`.
+- Test: `PipeTest.killsAndNamesABackgroundProcessThatLogsForever`.
+- Open: The job fails, whereas 0.3.0 completes it. `finishesDespiteABackgroundProcessThatLogsForever` is still expected to fail.

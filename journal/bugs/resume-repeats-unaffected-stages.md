@@ -36,3 +36,10 @@ calls receive. A sound slice needs a data-flow analysis with aliasing.
 
 A stage that reads an `ObjectMapper` always runs again, because [its fix was reverted](resume-ignores-opaque-objects.md).
 `StageEditTest.stageWithAPartlyUnreadableConstantIsComparable` is expected to fail.
+
+Two narrower rules were considered, and not built:
+
+| Rule | Why not |
+| --- | --- |
+| Ignore the bytecode of `define` after its last call of a library | That code can modify an object that the library holds. |
+| Read a `SoftReference` by its referent | It would pass the test, whose only unreadable field is one, but prove nothing about other unreadable fields. |

@@ -13,4 +13,5 @@
   workers, and 11 s on 0.3.0. The copying can provoke a useless division: 12,000 records with that array took 10.8 s on four workers, 2 s on one,
   and 0.2 s on 0.3.0. Measuring each record raised the compute time of a trivial job with 10 million nested records from 4.8 s to 7.0 s.
 - **Tests:** `CopyBudgetTest`, `PieceCodecTest.copiesASharedArrayABoundedNumberOfTimes` and `refusesTheDivisionOnceAnUndividedTaskPassesOriginals`.
-  The second replaces the expected failure `copiesASharedArrayAtMostOnce`, which only the first two options satisfy.
+- **Open:** Records below 16 KiB have no budget. Another independent tester (a model) measured 33.5 s for 3 million records that share 200 strings,
+  and 1.6 s on 0.3.0. A lower threshold would make more stages indivisible. `copiesASharedArrayAtMostOnce` is still expected to fail.

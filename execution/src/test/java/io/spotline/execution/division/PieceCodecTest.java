@@ -34,6 +34,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink formats records that pass through pieces, and must not notice their encoding. */
 class PieceCodecTest {
@@ -214,6 +215,15 @@ class PieceCodecTest {
 
         assertThat(runUndivided(job)).containsOnly("true");
         assertIndivisible(job, "does not copy");
+    }
+
+    @Test
+    @ExpectedToFail("The cut copies a shared value of up to 2^20 elements for each record")
+    void copiesASharedArrayAtMostOnce() throws Exception {
+        byte[] contig = new byte[20_000];
+        Job job = createJob(byte[].class, _ -> contig, row -> "" + System.identityHashCode(row));
+
+        assertThat(Set.copyOf(runUndivided(job))).hasSize(1);
     }
 
     @Test

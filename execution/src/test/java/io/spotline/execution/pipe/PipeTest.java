@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class PipeTest {
@@ -244,6 +247,25 @@ class PipeTest {
             waitUntil(
                     "the background process has exited",
                     () -> !readIfPresent(commandLine).contains("sleep"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A process that appends to a log resembles the writer of an output file.")
+    void finishesDespiteABackgroundProcessThatLogsForever() throws Exception {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        try (CommandProcess process =
+                startScript(
+                        "(while true; do date; sleep 1; done) >monitor.log 2>&1 &",
+                        Duration.ofHours(1),
+                        isCancelled)) {
+            process.includeBackgroundProcesses();
+            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS)
+                    .execute(() -> isCancelled.set(true));
+
+            process.finishProcess();
+
+            assertThat(isCancelled).isFalse();
         }
     }
 
