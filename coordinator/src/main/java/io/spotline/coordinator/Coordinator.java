@@ -130,6 +130,7 @@ public final class Coordinator implements AutoCloseable {
                                 config.workerTimeout(),
                                 config.autoscaling(),
                                 environment.cleanupDelays(),
+                                environment.collectionInterval(),
                                 clock,
                                 new LeaderHandover(peerClient),
                                 new SchedulerFailures()));

@@ -17,6 +17,7 @@ record CoordinatorEnvironment(
         Function<SchedulerConfig, Scheduler> schedulerFactory,
         int snapshotInterval,
         List<Duration> cleanupDelays,
+        Duration collectionInterval,
         InstantSource systemClock) {
     static CoordinatorEnvironment createDefault(ObjectStore store) {
         return new CoordinatorEnvironment(
@@ -24,6 +25,7 @@ record CoordinatorEnvironment(
                 ClusterScheduler::new,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
                 LeaderContext.DEFAULT_CLEANUP_DELAYS,
+                LeaderContext.DEFAULT_COLLECTION_INTERVAL,
                 InstantSource.system());
     }
 }

@@ -1,10 +1,15 @@
 package io.spotline.coordinator;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.coordinator.leader.LeaderContext;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.StorageUris;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class GarbageCollectionTest extends SingleMemberFixture {
@@ -20,5 +25,45 @@ class GarbageCollectionTest extends SingleMemberFixture {
         group.startAllMembers();
 
         waitUntil("the log is deleted", () -> Files.notExists(file));
+    }
+
+    @Test
+    void deletesAJarOnAnIdleClusterOnlyAfterItsLastJob() throws Exception {
+        SubmitRequest.Builder lateRequest = group.createRequest("late");
+        String jobId = group.submitJob("output");
+        group.cancelJob(group.submitJob("other"));
+        Path jar =
+                StorageUris.getPath(group.getStoreUri())
+                        .resolve("jars/0/" + lateRequest.getJarSha256() + ".jar");
+        group.stopMember(0);
+        group.collectionInterval = Duration.ofMillis(100);
+        group.startAllMembers();
+        for (int index = 0; index < 4; index++) {
+            awaitCollection();
+        }
+        assertThat(jar).exists();
+
+        group.cancelJob(jobId);
+        waitUntil("the jar is deleted", () -> Files.notExists(jar));
+
+        group.wipeMember(0);
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.collectionInterval = LeaderContext.DEFAULT_COLLECTION_INTERVAL;
+        group.startAllMembers();
+        assertError(group.postJob(lateRequest), "bad_jar", "has not been uploaded");
+        group.submitJob("late");
+        assertThat(jar).as("a deleted name is never used again").doesNotExist();
+    }
+
+    /** A collection ends with the deletion of the logs of unlisted jobs. */
+    private void awaitCollection() throws Exception {
+        Path logs = Files.createDirectories(directory.resolve("logs/000000"));
+        Files.writeString(logs.resolve("batch"), "line");
+        Path target =
+                Files.createDirectories(
+                                StorageUris.getPath(group.getStoreUri()).resolve("task-logs"))
+                        .resolve("0000000000000001");
+        Files.move(directory.resolve("logs"), target, StandardCopyOption.ATOMIC_MOVE);
+        waitUntil("the logs are deleted", () -> Files.notExists(target));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.coordinator.leader.LeaderContext;
 import io.spotline.coordinator.replication.RaftAdmin;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
@@ -62,6 +63,7 @@ public final class TestGroup implements AutoCloseable {
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;
     volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
+    volatile Duration collectionInterval = LeaderContext.DEFAULT_COLLECTION_INTERVAL;
     final Map<Integer, Duration> clockOffsetsByIndex = new ConcurrentHashMap<>();
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
@@ -129,6 +131,7 @@ public final class TestGroup implements AutoCloseable {
                                 config -> schedulerFactory.apply(config),
                                 snapshotInterval,
                                 cleanupDelays,
+                                collectionInterval,
                                 () ->
                                         Instant.now()
                                                 .plus(

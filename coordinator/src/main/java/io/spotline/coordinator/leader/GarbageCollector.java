@@ -1,6 +1,8 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.submission.JarRepository;
+import io.spotline.protocol.message.StateRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,25 +19,46 @@ final class GarbageCollector {
     /** A takeover has the store to itself, and a short tenure still has a collection. */
     private static final Duration INITIAL_DELAY = Duration.ofSeconds(10);
 
-    private static final Duration INTERVAL = Duration.ofMinutes(5);
-
     private GarbageCollector() {}
 
     /** Runs until the thread is interrupted. */
     static void runCollections(Leader leader, LeaderContext context) throws InterruptedException {
-        for (Duration delay = INITIAL_DELAY; ; delay = INTERVAL) {
+        JarRepository jars = context.planner().getJars();
+        boolean hadUnfinishedJobs = true;
+        for (Duration delay = INITIAL_DELAY; ; delay = context.collectionInterval()) {
             Thread.sleep(delay);
+            boolean hasUnfinishedJobs = leader.getState().hasUnfinishedJobs();
+            boolean isIdle = !jars.pollActivity() && !hadUnfinishedJobs && !hasUnfinishedJobs;
+            hadUnfinishedJobs = hasUnfinishedJobs;
             try {
                 new DecisionLog(context.store(), context.layout())
                         .emptyOldEntries(leader.getState().getDecisionNumberHint());
+                if (isIdle) {
+                    endJarGeneration(leader, jars);
+                }
                 long generation = leader.getState().findOldestJarGeneration();
                 // A recovery must not return to a state in which an older generation is in use.
                 leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
-                context.planner().getJars().deleteJarsBefore(generation);
+                jars.deleteJarsBefore(generation);
                 deleteExpiredTaskLogs(leader);
             } catch (IOException e) {
                 LOG.warn("cannot free old objects in the store: {}", e.toString());
             }
+        }
+    }
+
+    /** An idle cluster adds no records, so its generation would otherwise never end. */
+    private static void endJarGeneration(Leader leader, JarRepository jars)
+            throws IOException, InterruptedException {
+        long generation = leader.getState().getJarGeneration();
+        if (jars.hasJars(generation) || jars.hasJars(generation - 1)) {
+            leader.getAppender()
+                    .commitProposal(
+                            StateRecord.newBuilder()
+                                    .setRecord(leader.getClock().createRecord(0))
+                                    .setIdleJarGenerationCount(
+                                            leader.getState().getIdleJarGenerationCount() + 1)
+                                    .build());
         }
     }
 

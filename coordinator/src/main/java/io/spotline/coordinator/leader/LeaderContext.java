@@ -17,6 +17,7 @@ import java.util.function.Function;
  *
  * @param cleanupDelays the times after a job's end at which its temporary data is deleted. The
  *     later passes remove the uploads of workers that learned of the end late.
+ * @param collectionInterval the time between two passes of the {@link GarbageCollector}
  */
 public record LeaderContext(
         ObjectStore store,
@@ -28,9 +29,11 @@ public record LeaderContext(
         Duration workerTimeout,
         AutoscalingConfig autoscaling,
         List<Duration> cleanupDelays,
+        Duration collectionInterval,
         ClusterClock clusterClock,
         LeaderHandover handover,
         SchedulerFailures schedulerFailures) {
+    public static final Duration DEFAULT_COLLECTION_INTERVAL = Duration.ofMinutes(5);
     public static final List<Duration> DEFAULT_CLEANUP_DELAYS =
             List.of(Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(10));
 }

@@ -45,6 +45,7 @@ public final class MetadataState {
     private final Map<String, Long> clusterSequencesByKey = new HashMap<>();
     private final List<StatePosition> earlierPositions = new ArrayList<>();
     private long cleanedBytes;
+    private long idleJarGenerationCount;
     private long tenureId;
     private long sequence;
     private long leaderEpoch;
@@ -91,7 +92,8 @@ public final class MetadataState {
                     record.hasPriceChanged()
                             || record.hasStatistics()
                             || record.hasFleetChanged()
-                            || record.hasFleetState();
+                            || record.hasFleetState()
+                            || proposal.getIdleJarGenerationCount() > idleJarGenerationCount;
         } else if (record.hasJobSubmitted()) {
             JobSubmitted submission = record.getJobSubmitted();
             if (jobIdsByIdempotencyKey.containsKey(submission.getIdempotencyKey())) {
@@ -120,6 +122,8 @@ public final class MetadataState {
         MetadataRecord record = added.getRecord();
         long jobId = record.getJobId();
         if (jobId == 0) {
+            idleJarGenerationCount =
+                    Math.max(idleJarGenerationCount, added.getIdleJarGenerationCount());
             String key = record.getRecordCase() + ":" + record.getPriceChanged().getPool();
             Long supersededSequence = clusterSequencesByKey.put(key, added.getSequence());
             if (supersededSequence != null) {
@@ -186,6 +190,7 @@ public final class MetadataState {
             clusterSequencesByKey.clear();
             earlierPositions.clear();
             cleanedBytes = 0;
+            idleJarGenerationCount = 0;
         } else if (image.getBaseSequence() != sequence) {
             throw new IllegalArgumentException(
                     "baseSequence=%d of the changes differs from sequence=%d of the state"
@@ -223,7 +228,15 @@ public final class MetadataState {
 
     /** Returns the generation of new jars. A submission may also use the previous one. */
     public synchronized long getJarGeneration() {
-        return sequence / RECORDS_PER_JAR_GENERATION;
+        return sequence / RECORDS_PER_JAR_GENERATION + idleJarGenerationCount;
+    }
+
+    public synchronized long getIdleJarGenerationCount() {
+        return idleJarGenerationCount;
+    }
+
+    public synchronized boolean hasUnfinishedJobs() {
+        return !reservedOutputsByJobId.isEmpty();
     }
 
     /** Returns the oldest jar generation that an unfinished or a future job can use. */

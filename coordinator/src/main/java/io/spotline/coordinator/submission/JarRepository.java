@@ -17,8 +17,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
@@ -38,6 +41,8 @@ public final class JarRepository {
     private final StoreLayout layout;
     private final Path temporaryDirectory;
     private final SequencedMap<String, Set<String>> entryNamesBySha256 = new LinkedHashMap<>();
+    private final AtomicBoolean wasRequested = new AtomicBoolean();
+    private final AtomicInteger transferCount = new AtomicInteger();
 
     public JarRepository(ObjectStore store, StoreLayout layout, Path temporaryDirectory) {
         this.store = store;
@@ -45,7 +50,18 @@ public final class JarRepository {
         this.temporaryDirectory = temporaryDirectory;
     }
 
+    /** Returns whether a request has used a jar since the previous call, or still uses one. */
+    public boolean pollActivity() {
+        boolean isTransferring = transferCount.get() > 0;
+        return wasRequested.getAndSet(false) || isTransferring;
+    }
+
+    public boolean hasJars(long generation) throws IOException {
+        return !listJarUris(layout.getJarsUri() + generation + "/").isEmpty();
+    }
+
     public boolean containsJar(long generation, String sha256) throws IOException {
+        wasRequested.set(true);
         if (!SHA256_FORMAT.matcher(sha256).matches()) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "jar_sha256='" + sha256 + "' is not 64 lowercase hexadecimal digits");
@@ -100,6 +116,7 @@ public final class JarRepository {
 
     /** A fault of the local disk, such as a lack of space, is a reason to repeat the request. */
     private <T> T useTemporaryFile(FileOperation<T> operation) throws IOException {
+        transferCount.incrementAndGet();
         try {
             Path file = Files.createTempFile(temporaryDirectory, null, ".jar");
             try {
@@ -112,6 +129,9 @@ public final class JarRepository {
         } catch (IOException e) {
             throw ErrorCode.DISK_FAILURE.createException(
                     "the leader cannot write the jar to " + temporaryDirectory + ": " + e);
+        } finally {
+            wasRequested.set(true);
+            transferCount.decrementAndGet();
         }
     }
 
@@ -121,17 +141,17 @@ public final class JarRepository {
             String name = directoryUri.substring(layout.getJarsUri().length()).replace("/", "");
             if (name.matches("\\d{1,18}") && Long.parseLong(name) < generation) {
                 store.abortUploads(directoryUri);
-                // The store URI may be a bucket in which a user keeps other files under jars/.
-                store.deleteObjects(
-                        store.listAllPages(directoryUri, false).objects().stream()
-                                .map(ObjectInfo::uri)
-                                .filter(
-                                        uri ->
-                                                StorageUris.getFileName(uri)
-                                                        .matches(SHA256_FORMAT + "\\.jar"))
-                                .toList());
+                store.deleteObjects(listJarUris(directoryUri));
             }
         }
+    }
+
+    /** The store URI may be a bucket in which a user keeps other files under jars/. */
+    private List<String> listJarUris(String directoryUri) throws IOException {
+        return store.listAllPages(directoryUri, false).objects().stream()
+                .map(ObjectInfo::uri)
+                .filter(uri -> StorageUris.getFileName(uri).matches(SHA256_FORMAT + "\\.jar"))
+                .toList();
     }
 
     /** Returns the jar's generation, which may have ended between the upload and the submission. */

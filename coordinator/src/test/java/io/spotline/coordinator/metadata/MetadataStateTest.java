@@ -39,7 +39,6 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataStateTest {
     private final MetadataState state = new MetadataState();
@@ -279,14 +278,20 @@ class MetadataStateTest {
     }
 
     @Test
-    @ExpectedToFail("A client may submit an uploaded jar again without another upload.")
-    void releasesTheJarOfTheOnlyJobAtItsEnd() {
+    void releasesTheJarOfTheOnlyJobAfterTwoIdleGenerations() {
         submitJob(1, "", "s3://b/out");
         long jobGeneration = state.getJarGeneration();
+        StateCommand.Builder command = StateCommand.newBuilder();
+        command.addRecordsBuilder().setIdleJarGenerationCount(1);
+        command.addRecordsBuilder().setIdleJarGenerationCount(2);
+        state.applyCommand(command.build());
+        assertThat(state.findOldestJarGeneration()).isEqualTo(jobGeneration);
 
         endJob(1, JobStates.CANCELLED);
 
         assertThat(state.findOldestJarGeneration()).isGreaterThan(jobGeneration);
+        assertThat(submitJob(2, "", "s3://b/out"))
+                .isEqualTo(RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED);
     }
 
     @Test
