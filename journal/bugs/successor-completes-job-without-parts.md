@@ -4,6 +4,7 @@
 - **Cause:** A PUT leaves no evidence but the manifest. After "published, then moved" and after "deleted, never published", the store and the log are equal, so any answer is wrong for one of them.
 - **Fix:** Each attempt at the PUT is first in the decision log, and a refusal is replicated. A successor fails the job unless a PUT can have been applied. This covers a leader's death during a store outage, throttling or a denial, which can last for hours.
 - **Open:** The interval from that record to the PUT's reply. No protocol whose atomic step is a PUT can close it, for the reason above.
+- **Proof for a PUT:** The leader logs its attempt, sends the PUT and dies. In one execution the store applies the PUT, and a user moves the output. In the other the PUT is lost, and a user deletes the parts. The log, the Raft state, the workers and the store's objects are then equal, so the successor decides the same in both. `failed` is wrong in the first, `completed` in the second, and a wait never ends in either. Only the second violates the assumption that nothing else writes under a job's output, so the successor completes the job.
 - **Rejected, not built:** The decision could name a multipart upload of the manifest, which can be completed once and aborted. That would stop the late manifest. It would not stop a completion without an output: S3 has no condition on other objects, so a completion in flight succeeds after the deletion too. It would also break users of 0.3.0, whose documentation names the PUT: a notification on `s3:ObjectCreated:Put` would no longer fire.
 - **Test:** `InterruptedPublicationIT`; `completesNoJobWhosePartsWereDeletedBeforeThePut` is expected to fail.
 
