@@ -1,0 +1,67 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Source;
+import io.spotline.scheduler.PolicyKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The task of a committed file's first split reads the whole file to verify it. */
+class InputVerificationTest {
+    private static final int TASK_COUNT = 32;
+    private static final long SPLIT_BYTES = 4 << 20;
+    private static final long SPLIT_MICROS = 1_000_000;
+
+    @Test
+    @ExpectedToFail(
+            value = "The threshold for a second attempt ignores the verified bytes",
+            withExceptions = AssertionError.class)
+    void startsNoSecondAttemptDuringVerification() {
+        ScriptedCluster cluster = new ScriptedCluster();
+        cluster.addWorker(1, TASK_COUNT / 2);
+        cluster.addWorker(2, TASK_COUNT / 2);
+        cluster.commitRecord(createSubmission());
+        cluster.advanceTime(SPLIT_MICROS);
+        List.copyOf(cluster.leases).stream()
+                .filter(lease -> lease.task().getSplits(0).getStartOffset() > 0)
+                .forEach(lease -> cluster.finishTask(lease, 1));
+
+        for (int splitCount = 1; splitCount < TASK_COUNT / 2; splitCount++) {
+            cluster.advanceTime(SPLIT_MICROS);
+        }
+
+        assertThat(cluster.leases.size()).isEqualTo(1);
+    }
+
+    private static MetadataRecord.Builder createSubmission() {
+        ScriptedCluster template = new ScriptedCluster();
+        template.submitChain(1, TASK_COUNT, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        MetadataRecord.Builder record =
+                template.records.stream()
+                        .filter(MetadataRecord::hasJobSubmitted)
+                        .findFirst()
+                        .orElseThrow()
+                        .toBuilder();
+        Source.Builder source =
+                record.getJobSubmittedBuilder()
+                        .getGraphBuilder()
+                        .getStagesBuilder(0)
+                        .getSourceBuilder()
+                        .clearTasks();
+        for (int index = 0; index < TASK_COUNT; index++) {
+            source.addTasksBuilder()
+                    .setEstimatedBytes(SPLIT_BYTES)
+                    .addSplitsBuilder()
+                    .setUri("s3://bucket/output/rows/rows.txt")
+                    .setDigest("01234567")
+                    .setObjectLength(TASK_COUNT * SPLIT_BYTES)
+                    .setStartOffset(index * SPLIT_BYTES)
+                    .setEndOffset((index + 1) * SPLIT_BYTES);
+        }
+        return record;
+    }
+}
