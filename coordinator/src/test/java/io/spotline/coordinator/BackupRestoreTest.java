@@ -383,6 +383,23 @@ class BackupRestoreTest extends SingleMemberFixture {
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
     }
 
+    @Test
+    void jobWithAPendingCancellationGetsNoSlot() throws Exception {
+        String jobId = group.submitJob("output");
+        createBackup();
+        denyLookups("output/" + OutputLayout.MANIFEST_NAME);
+        restoreBackup();
+        assertError(group.cancelJob(jobId), "store_unreachable", "is pending");
+        String otherJobId = group.submitJob("other");
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            assertThat(worker.tasks.take().getKey().getJobId())
+                    .isEqualTo(Identifiers.parseId(otherJobId));
+        }
+        group.store.lookupListener = _ -> {};
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("cancelled");
+    }
+
     private void denyLookups(String uriPart) {
         group.store.lookupListener =
                 uri -> {

@@ -39,6 +39,11 @@ public sealed interface SchedulerEvent {
             long jobId, Map<String, List<Integer>> partitionIndexesByOutputName)
             implements SchedulerEvent {}
 
+    /**
+     * This leader ends the job once it has checked the output, so the job needs no further task.
+     */
+    public record CancellationPending(long jobId) implements SchedulerEvent {}
+
     /** The result of the leader's own requests to the object store changed. */
     public record StoreReachabilityChanged(boolean reachable) implements SchedulerEvent {}
 }

@@ -28,6 +28,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
 import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
@@ -170,6 +171,7 @@ public final class LeaderService {
         JobMetadata job = reporter.getJob(jobId);
         OutputFinder finder = leader.getOutputFinder();
         if (!finder.awaitEnd(jobId, () -> createCancellation(job), CANCELLATION_TIMEOUT)) {
+            leader.postEvent(new SchedulerEvent.CancellationPending(jobId));
             appender.confirmLeadership();
             throw ErrorCode.STORE_UNREACHABLE.createException(
                     "the cancellation of job %s is pending; repeat it%s"

@@ -132,6 +132,16 @@ public final class ClusterScheduler implements Scheduler {
                     components.partRebuilder.rebuildParts(job, partitionIndexesByOutputName);
                 }
             }
+            case SchedulerEvent.CancellationPending(long jobId) -> {
+                JobRun job = jobsById.get(jobId);
+                if (job != null) {
+                    job.setEnding(true);
+                    job.runningStages.stream()
+                            .flatMap(stage -> stage.attempts.stream())
+                            .toList()
+                            .forEach(components.attempts::cancelAttempt);
+                }
+            }
             case SchedulerEvent.StoreReachabilityChanged(boolean reachable) -> {
                 components.outages.isStoreReachable = reachable;
                 components.health.recordLeaderStoreAccess(reachable);
