@@ -58,3 +58,14 @@ A reader (a model) who did not write them compared these with 059e595, at a9a712
 | `checks/checkpoints.py` | Stricter. A corruption excuses only its own object and lineage, from its time on, instead of the whole stage or job. A reused stage may run one sample. |
 | `checks/timeline.py` | Stricter about unlogged writes: the store must have stopped before the record. Its clock tolerances apply only with the new fault `clock_step`. |
 | `S3MockFixture` | As strict. The same configuration is now a field. |
+
+The independent testers (models) of the following fixes read their changes of tests. These are all that were not as strict or stricter:
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 8fc4b25b | `ProgramDigesterTest.coversALargeIndexWithoutReadingIt` | Weaker: it required reuse, and now requires none. That is a known issue. |
+| 8fc4b25b | The `omitsASecret` tests, `findsProgramsOnThePath` | Weaker: a fragment of a secret would pass, and the second was vacuous. c4597843 changed both in response. |
+| 5ee0d658, d806c2ac | `copiesASharedArrayAtMostOnce`, `finishesDespiteABackgroundProcessThatLogsForever` | Replaced by weaker tests, although both bugs remained. 20fa4b08 restored them as expected failures. |
+| 5ee0d658 | `CutVersionTest` | As strict on output, but an unfinished job of an earlier release must now refuse a division. |
+| a205d10a | `DamagedOutputTest` | Stricter, but it runs only on `LocalRunner`. |
+| e89dfc5c | `RefusedPublicationTest.logsAnAttemptAndItsDenialWithoutAClientRequest` | Weaker by design: a recovered job is cancelled only once its manifest can be read. |

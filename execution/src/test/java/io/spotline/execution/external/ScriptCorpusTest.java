@@ -330,6 +330,42 @@ class ScriptCorpusTest {
         assertThat(records).noneMatch(this::isCurrent);
     }
 
+    @Test
+    @ExpectedToFail("Only the first MiB of a table is scanned")
+    void noticesAPathBeyondTheFirstMebibyteOfATable() throws IOException {
+        writeFile("config/samples.tsv", "first\t1\n".repeat(200_000) + "ROOT/data/panel_1.txt\n");
+        List<Map<String, Long>> records = recordScript("cat $(tail -1 ROOT/config/samples.tsv)");
+
+        writeFile("data/panel_1.txt", "2");
+        assertThat(records).noneMatch(this::isReusable);
+    }
+
+    @Test
+    @ExpectedToFail("A log file that changes while the command runs counts as its output")
+    void noticesALogInputThatAnotherProcessWrites() throws IOException {
+        Path log = writeFile("logs/sequencer.log", "1");
+        ProgramDigester digester = createDigester("none");
+        digester.digestPrograms(List.of("cat", log.toString()), List.of());
+        writeFile("logs/sequencer.log", "12");
+        Map<String, Long> digests = digester.confirmDigests();
+
+        writeFile("logs/sequencer.log", "123");
+        assertThat(isReusable(digests)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A script's own location and a wildcard are matched independently")
+    void ignoresAWildcardThatIsUnrelatedToTheScriptDirectory() throws IOException {
+        writeFile("tools/lib.sh", "COUNT=1");
+
+        assertThat(recordScript(". \"$(dirname \"$0\")/lib.sh\"\nOUT=out; cat \"$OUT/$1.txt\""))
+                .allMatch(this::isReusable);
+    }
+
+    private boolean isReusable(Map<String, Long> digests) {
+        return !digests.containsKey(ProgramVersions.UNPROVEN_NAME) && isCurrent(digests);
+    }
+
     private List<Map<String, Long>> recordProvenScript(String script) throws IOException {
         List<Map<String, Long>> records = recordScript(script);
         assertThat(records)
