@@ -230,8 +230,7 @@ public final class HealthMonitor {
     private void reviewLinks(Listener listener) {
         links.removeExpiredReports(outbox.getNowMicros());
         slowLinks.removeExpiredReports(outbox.getNowMicros());
-        isNetworkSlow =
-                !slowLinks.isConfinedToWorkers(computeMaxDrainedCount(fleet.getWorkerCount()));
+        isNetworkSlow = !slowLinks.isConfinedToWorkers(fleet.getWorkerCount() / 2);
         for (Link link;
                 (link = links.findLastingOutage(outbox.getNowMicros())) != null
                         && !postponeOutageVerdict(); ) {

@@ -299,6 +299,16 @@ class WorkerHealthTest {
     }
 
     @Test
+    void quarantinesOverAQuarterOfTheFleetWithSlowUplinksAfterTheOutageTimeout() {
+        Set<Long> quarantinedIds = new HashSet<>();
+        for (int round = 0; round < 4; round++) {
+            quarantinedIds.addAll(reportSlowLinks((_, holderId) -> holderId <= 3));
+        }
+
+        assertThat(quarantinedIds).containsOnly(1L, 2L, 3L);
+    }
+
+    @Test
     void quarantinesTwoWorkersWithSlowUplinks() {
         assertThat(reportSlowLinks((_, holderId) -> holderId <= 2)).containsOnly(1L, 2L);
     }
