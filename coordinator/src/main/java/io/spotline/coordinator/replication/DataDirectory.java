@@ -6,6 +6,7 @@ import io.spotline.protocol.message.MemberIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,12 +14,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator's locked directory: its identity and its Raft storage. */
 public final class DataDirectory implements AutoCloseable {
     /** Two preallocated log segments. */
     static final long MIN_FREE_BYTES = 2 * RaftSettings.SEGMENT_BYTES;
 
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String RAFT_NAME = "raft-storage";
     private static final String TEMPORARY_NAME = "temporary-jars";
 
@@ -81,8 +85,14 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static Path createPrivateDirectory(Path path) throws IOException {
-        return Files.setPosixFilePermissions(
-                Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
+        Files.createDirectories(path);
+        try {
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException e) {
+            // A directory of another user can be writable through its group.
+            LOG.warn("cannot set mode=700 on directory={}: {}", path, e.getReason());
+        }
+        return path;
     }
 
     Path getRaftDirectory() {
