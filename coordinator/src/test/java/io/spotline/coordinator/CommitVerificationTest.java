@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -194,6 +195,22 @@ class CommitVerificationTest extends SingleMemberFixture {
         }
 
         assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("The publication accepts the job's manifest without a verification.")
+    void failsRestoredCommitWhosePublishedOutputIsDamaged() throws Exception {
+        String jobId = runJobUntilPublicationIsDenied();
+        group.wipeMember(0);
+        group.store.lookupListener = _ -> {};
+        // The atomic step of the cluster that ran after the backup.
+        Path output = Files.move(getStagingDirectory(jobId), directory.resolve("output"));
+        Files.writeString(output.resolve("rows/part-00001.txt"), "x\n");
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("failed");
     }
 
     private void assertPublicationFails(String jobId) throws Exception {
