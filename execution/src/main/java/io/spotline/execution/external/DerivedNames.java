@@ -15,16 +15,18 @@ final class DerivedNames {
     /** What remains of a name around the part that a script replaces. */
     private record Template(String prefix, String suffix) {}
 
+    /** Matches a search of the PATH, or the assignment of an absolute path. */
     private static final Pattern PROGRAM_LOOKUP =
-            Pattern.compile("\\b(which|command -v|type -[pP])\\b");
+            Pattern.compile("\\b(which|command -v|type -[pP])\\b|= ?['\"]?/\\w");
 
     private DerivedNames() {}
 
     /** Returns the keys of what any of {@code texts} can derive from any of {@code dataFiles}. */
     static Set<String> listKeys(Set<Path> dataFiles, Set<ScriptText> texts) throws IOException {
         if (texts.stream()
-                .flatMap(text -> text.parentLookups.stream())
-                .anyMatch(line -> !dataFiles.isEmpty() || PROGRAM_LOOKUP.matcher(line).find())) {
+                .filter(text -> !text.parentLookups.isEmpty())
+                .anyMatch(
+                        text -> !dataFiles.isEmpty() || PROGRAM_LOOKUP.matcher(text.code).find())) {
             return Set.of(ProgramVersions.UNPROVEN_NAME);
         }
         Set<String> words = new HashSet<>();

@@ -42,7 +42,7 @@ final class ScriptText {
     static final int MAX_SCRIPT_BYTES = 2 << 20;
 
     private static final int MAX_WORD_LIST_BYTES = 4 << 10;
-    private static final Pattern OPERATOR = Pattern.compile("[$=(|<]| -");
+    private static final Pattern OPERATOR = Pattern.compile("[$=(|<]| -|\":|: ");
     private static final Pattern POSSIBLE_PATH = Pattern.compile("/(\\w++/|[A-Za-z_]\\w)");
     private static final Pattern EXTENSION_REMOVAL =
             Pattern.compile("%\\.\\*|splitext|with_suffix|\\.stem\\b|rsplit|sans_ext");
@@ -50,6 +50,10 @@ final class ScriptText {
             Pattern.compile("\\bdirname\\b|\\.parents?\\b(?!\\()|%/\\*");
     private static final Pattern OWN_PATH =
             Pattern.compile("\\$\\{?0|argv\\[0]|BASH_SOURCE|(?i:__file__)|import\\.meta");
+
+    /** A shell does not expand $0 in single quotes, where it is the record of awk. */
+    private static final Pattern QUOTED_VARIABLES = Pattern.compile("'[^'$]*+\\$[^']*+'");
+
     private static final Pattern OWN_DIRECTORY =
             Pattern.compile(
                     "BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta|--file=");
@@ -126,7 +130,14 @@ final class ScriptText {
         parentLookups =
                 code.lines()
                         .flatMap(line -> Arrays.stream(line.split(";", -1)))
-                        .filter(PARENT_LOOKUP.asPredicate().and(OWN_PATH.asPredicate().negate()))
+                        .filter(PARENT_LOOKUP.asPredicate())
+                        .filter(
+                                line ->
+                                        !OWN_PATH.matcher(
+                                                        QUOTED_VARIABLES
+                                                                .matcher(line)
+                                                                .replaceAll(""))
+                                                .find())
                         .toList();
         dollarVariables.addAll(findDollarVariables(code));
         identifiers.addAll(dollarVariables);

@@ -362,6 +362,47 @@ class ScriptCorpusTest {
                 .allMatch(this::isReusable);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"index\":\"ROOT/data/panel\"}", "index: ROOT/data/panel"})
+    void noticesAPrefixInAConfigurationOfSeveralKibibytes(String mapping) throws IOException {
+        writeFile("config/site.conf", mapping + "\n".repeat(8000));
+        List<Map<String, Long>> records = recordScript("align ROOT/config/site.conf");
+
+        writeFile("data/panel_1.txt", "2");
+        assertThat(records).noneMatch(this::isReusable);
+    }
+
+    @Test
+    void noticesADerivedDirectoryBesideTheRecordVariableOfAwk() throws IOException {
+        checkDerivedFileIsCovered(
+                "FASTA=ROOT/data/panel_1.txt\nawk '{print $0}' $(dirname $FASTA)/share/genes.gtf");
+    }
+
+    @Test
+    void noticesTheDirectoryOfAProgramInAVariable() throws IOException {
+        assertThat(writeFile("data/trim", "#!/bin/sh").toFile().setExecutable(true)).isTrue();
+        checkDerivedFileIsCovered("TOOL=ROOT/data/trim\ncat $(dirname $TOOL)/share/genes.gtf");
+    }
+
+    private void checkDerivedFileIsCovered(String script) throws IOException {
+        writeFile("data/share/genes.gtf", "1");
+        List<Map<String, Long>> records = recordScript(script);
+
+        writeFile("data/share/genes.gtf", "2");
+        assertThat(records).noneMatch(this::isReusable);
+    }
+
+    @Test
+    @ExpectedToFail("A file with the stem of a named one can be an input, so it is hashed")
+    void ignoresAnUnreadFileWithTheStemOfANamedOne() throws IOException {
+        writeFile("data/S0.vcf", "1");
+        writeFile("data/S0_R1.fastq", "1");
+        List<Map<String, Long>> records = recordProvenScript("basename ROOT/data/S0.vcf .vcf");
+
+        writeFile("data/S0_R1.fastq", "2");
+        assertThat(records).allMatch(this::isCurrent);
+    }
+
     private boolean isReusable(Map<String, Long> digests) {
         return !digests.containsKey(ProgramVersions.UNPROVEN_NAME) && isCurrent(digests);
     }
