@@ -69,3 +69,6 @@ The independent testers (models) of the following fixes read their changes of te
 | 5ee0d658 | `CutVersionTest` | As strict on output, but an unfinished job of an earlier release must now refuse a division. |
 | a205d10a | `DamagedOutputTest` | Stricter, but it runs only on `LocalRunner`. |
 | e89dfc5c | `RefusedPublicationTest.logsAnAttemptAndItsDenialWithoutAClientRequest` | Weaker by design: a recovered job is cancelled only once its manifest can be read. |
+| 6c1a5726 | The checker's `check_exports` | Weaker: it ignores staged markers even after an export has completed. |
+| 6c1a5726 | `ExportContract`'s test of a late write | The same assertions, but `withdrawMarkers` no longer deletes anything in it. |
+| 40aa8509 | `releasesTheJarOfTheOnlyJobAtItsEnd` | By its author's account, replaced by a weaker test: the release follows two idle generations. |
