@@ -49,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs give exactly their input's records, or fail and name the cause. */
 class ExactRecordsTest {
@@ -648,6 +649,18 @@ class ExactRecordsTest {
         OutputOptions options = OutputOptions.DEFAULT.withHeader("text");
         Path output =
                 runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv(options));
+
+        assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
+    }
+
+    @Test
+    @ExpectedToFail("A named file skips the binary check only if its manifest entry has text=true")
+    void readsAnEarlyNulOfANamedTsvFileOfAnEarlierRelease() throws Exception {
+        OutputOptions options = OutputOptions.DEFAULT.withHeader("text");
+        Path output =
+                runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv(options));
+        // Like a manifest of 0.3.0, this one does not mark the file as text.
+        writeManifest(output, "a");
 
         assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
     }

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputMarkerTest {
     @TempDir Path directory;
@@ -31,5 +33,21 @@ class OutputMarkerTest {
             assertThat(Files.readAttributes(created, "unix:uid,gid,mode"))
                     .isEqualTo(Files.readAttributes(directory, "unix:uid,gid,mode"));
         }
+    }
+
+    @Test
+    @ExpectedToFail("An existing output directory takes precedence over its parent as the template")
+    void parentOwnerCanWriteAttemptsBesideAnEmptyOutputOfRoot() throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "chown requires root");
+        int workerUserId = 65534;
+        Files.setAttribute(directory, "unix:uid", workerUserId);
+        Path outputDirectory = Files.createDirectory(directory.resolve("output"));
+        Files.setAttribute(outputDirectory, "unix:mode", 0755);
+        String outputUri = StorageUris.formatFileUri(outputDirectory);
+
+        new OutputMarker(outputUri, 1).createMarker();
+
+        Path attempts = StorageUris.getPath(OutputLayout.getAttemptsUri(outputUri, 1));
+        assertThat(Files.getAttribute(attempts, "unix:uid")).isEqualTo(workerUserId);
     }
 }

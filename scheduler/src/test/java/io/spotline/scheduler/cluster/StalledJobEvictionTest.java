@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job has a completed stage on the disks, and a second job does not fit beside it. */
 class StalledJobEvictionTest {
@@ -97,5 +98,29 @@ class StalledJobEvictionTest {
         failLeases(Map.of(BLOCKED_JOB_ID, fullDisk), 600);
 
         assertThat(cluster.deletedKeys.isEmpty()).isEqualTo(keepsFiles);
+    }
+
+    @Test
+    @ExpectedToFail("An evicted job stays suspended while the other job runs, at any priority")
+    void resumesAHigherPriorityJobAfterItsStallEnds() {
+        startJobs(1, -10);
+        failLeases(Map.of(HOLDING_JOB_ID, denial, BLOCKED_JOB_ID, fullDisk), 70);
+        // The denial ends, and the second job continues with one long task.
+        failLeases(Map.of(), 30);
+        cluster.finishTask(getBlockedJobLease(), /* digest= */ 1);
+        cluster.startTask(getBlockedJobLease());
+
+        failLeases(Map.of(), 150);
+
+        assertThat(cluster.leases)
+                .map(lease -> lease.task().getKey().getJobId())
+                .contains(HOLDING_JOB_ID);
+    }
+
+    private Lease getBlockedJobLease() {
+        return cluster.leases.stream()
+                .filter(lease -> lease.task().getKey().getJobId() == BLOCKED_JOB_ID)
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -327,6 +328,40 @@ interface ExportContract extends AssembledFilesContract {
         assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
 
         assertThat(listPaths("plain")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Only a running export withdraws a marker whose staged object a deletion missed")
+    default void leavesNoMarkerIfKilledAfterAnOverlappingDeletion() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+        AtomicBoolean isKilled = new AtomicBoolean();
+        InvocationHandler killAfterMarker =
+                (_, method, arguments) -> {
+                    if (isWriteOf(prefix + "_SUCCESS", method, arguments)) {
+                        // The deletion listed the destination before the marker was staged.
+                        getStore()
+                                .deleteObjects(
+                                        listPaths("plain").stream()
+                                                .filter(
+                                                        path ->
+                                                                !path.startsWith(
+                                                                        ".spotline-export-"))
+                                                .map(path -> prefix + path)
+                                                .toList());
+                        invokeStore(method, arguments);
+                        isKilled.set(true);
+                    }
+                    if (isKilled.get()) {
+                        throw new IllegalStateException("killed");
+                    }
+                    return invokeStore(method, arguments);
+                };
+
+        assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
+
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
     }
 
     private static boolean isWriteOf(String uri, Method method, Object[] arguments) {
