@@ -29,6 +29,7 @@ import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetainedDataTest {
     private final MetadataState state = new MetadataState();
@@ -41,6 +42,13 @@ class RetainedDataTest {
         assertThat(digestLocalInput("version/1/5"))
                 .isEqualTo(digestLocalInput("version/1/5/0123456789abcdef"))
                 .isNotEqualTo(digestLocalInput("version/1/6"));
+    }
+
+    @Test
+    @ExpectedToFail("The input digest of a stage omits the content digests of local files")
+    void distinguishesLocalInputsThatDifferOnlyInTheirDigests() {
+        assertThat(digestLocalInput("version/1/5/0123456789abcdef"))
+                .isNotEqualTo(digestLocalInput("version/1/5/fedcba9876543210"));
     }
 
     private static long digestLocalInput(String etag) {

@@ -403,6 +403,15 @@ class ScriptCorpusTest {
         assertThat(records).allMatch(this::isCurrent);
     }
 
+    @Test
+    @ExpectedToFail("The stem of a named file also matches a directory")
+    void permitsReuseBesideADirectoryWithTheStemOfANamedFile() throws IOException {
+        writeFile("data/hg38.fa", "1");
+        writeFile("data/hg38_star_index/SA", "1");
+
+        assertThat(recordScript("NAME=${1%.*}; cat ROOT/data/hg38.fa")).allMatch(this::isReusable);
+    }
+
     private boolean isReusable(Map<String, Long> digests) {
         return !digests.containsKey(ProgramVersions.UNPROVEN_NAME) && isCurrent(digests);
     }

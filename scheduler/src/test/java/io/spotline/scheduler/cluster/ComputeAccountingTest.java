@@ -15,6 +15,7 @@ import io.spotline.protocol.message.SlotPeriods;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.SchedulerEvent;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -377,5 +378,22 @@ class ComputeAccountingTest {
         JobReport report = cluster.createReport();
         assertThat(report.getComputeSeconds()).isCloseTo(computeSeconds, within(0.1));
         assertThat(report.getRecomputedSeconds()).isCloseTo(recomputedSeconds, within(0.1));
+    }
+
+    @Test
+    @ExpectedToFail("Accounting skips an ending job with incomplete stages.")
+    void continuesAccountingWhileACancellationIsPending() {
+        cluster = new ScriptedCluster();
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 2, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.deliverEvent(new SchedulerEvent.CancellationPending(ScriptedCluster.JOB_ID));
+
+        for (int second = 0; second < 20; second++) {
+            cluster.advanceTime(SECOND_MICROS);
+        }
+
+        assertThat(cluster.records)
+                .map(record -> record.getAccounting().getWallSeconds())
+                .anyMatch(seconds -> seconds >= 10);
     }
 }

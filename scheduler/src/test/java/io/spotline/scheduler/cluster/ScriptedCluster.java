@@ -321,7 +321,7 @@ final class ScriptedCluster {
         return scheduler.createJobReport(JOB_ID, nowMicros).orElseThrow();
     }
 
-    private void deliverEvent(SchedulerEvent firstEvent) {
+    void deliverEvent(SchedulerEvent firstEvent) {
         Deque<SchedulerEvent> events = new ArrayDeque<>(List.of(firstEvent));
         while (!events.isEmpty()) {
             nowMicros += 100;
