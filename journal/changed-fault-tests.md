@@ -72,3 +72,6 @@ The independent testers (models) of the following fixes read their changes of te
 | 6c1a5726 | The checker's `check_exports` | Weaker: it ignores staged markers even after an export has completed. |
 | 6c1a5726 | `ExportContract`'s test of a late write | The same assertions, but `withdrawMarkers` no longer deletes anything in it. |
 | 40aa8509 | `releasesTheJarOfTheOnlyJobAtItsEnd` | By its author's account, replaced by a weaker test: the release follows two idle generations. |
+| 8c109279 | `ExternalReadsTest.cachedReadCountsOnlyForStagesThatCanRead` | Weaker on reuse: a stage that uses a library may now inherit other tasks' reads. |
+| a2005d87 | `StoreFaultTest.waitsForASlowUploadWhileTheStoreResponds` | Weaker by design: the first attempt may be abandoned. |
+| 7f7ac140 | `FleetOrdersTest.releasesPoolThatIsNoLongerOfferedUnlessTheDriverIsSilent` | Narrower by design. A new test covers a partial replacement. |

@@ -52,7 +52,7 @@ final class ScriptText {
             Pattern.compile("\\$\\{?0|argv\\[0]|BASH_SOURCE|(?i:__file__)|import\\.meta");
 
     /** A shell does not expand $0 in single quotes, where it is the record of awk. */
-    private static final Pattern QUOTED_VARIABLES = Pattern.compile("'[^'$]*+\\$[^']*+'");
+    private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*+'");
 
     private static final Pattern OWN_DIRECTORY =
             Pattern.compile(
@@ -129,15 +129,9 @@ final class ScriptText {
                         || (OWN_PATH.matcher(code).find() && PARENT_LOOKUP.matcher(code).find());
         parentLookups =
                 code.lines()
+                        .map(ScriptText::removeAwkRecordVariables)
                         .flatMap(line -> Arrays.stream(line.split(";", -1)))
-                        .filter(PARENT_LOOKUP.asPredicate())
-                        .filter(
-                                line ->
-                                        !OWN_PATH.matcher(
-                                                        QUOTED_VARIABLES
-                                                                .matcher(line)
-                                                                .replaceAll(""))
-                                                .find())
+                        .filter(PARENT_LOOKUP.asPredicate().and(OWN_PATH.asPredicate().negate()))
                         .toList();
         dollarVariables.addAll(findDollarVariables(code));
         identifiers.addAll(dollarVariables);
@@ -204,6 +198,12 @@ final class ScriptText {
         try (InputStream input = FileDigests.openFile(file)) {
             return new String(input.readNBytes(maxBytes), UTF_8);
         }
+    }
+
+    private static String removeAwkRecordVariables(String line) {
+        return QUOTED_TEXT
+                .matcher(line)
+                .replaceAll(match -> Matcher.quoteReplacement(match.group().replace("$0", "")));
     }
 
     private static boolean opensString(String line) {

@@ -372,10 +372,12 @@ class ScriptCorpusTest {
         assertThat(records).noneMatch(this::isReusable);
     }
 
-    @Test
-    void noticesADerivedDirectoryBesideTheRecordVariableOfAwk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"'{print $0}'", "'{n++; print $0}'", "-F',' -v key=$1 '{print $0}'"})
+    void noticesADerivedDirectoryBesideTheRecordVariableOfAwk(String arguments) throws IOException {
         checkDerivedFileIsCovered(
-                "FASTA=ROOT/data/panel_1.txt\nawk '{print $0}' $(dirname $FASTA)/share/genes.gtf");
+                "FASTA=ROOT/data/panel_1.txt\nawk %s $(dirname $FASTA)/share/genes.gtf"
+                        .formatted(arguments));
     }
 
     @Test
