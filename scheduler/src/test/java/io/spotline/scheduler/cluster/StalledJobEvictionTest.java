@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,17 @@ class StalledJobEvictionTest {
         startJobs(1, 0);
 
         failLeases(Map.of(HOLDING_JOB_ID, denial, BLOCKED_JOB_ID, fullDisk), 70);
+
+        assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsOnly(HOLDING_JOB_ID);
+    }
+
+    @Test
+    @ExpectedToFail("The scheduler assumes that an ending job releases its data soon")
+    void evictsAJobWhoseCancellationIsPending() {
+        startJobs(1, 1);
+        cluster.deliverEvent(new SchedulerEvent.CancellationPending(HOLDING_JOB_ID));
+
+        failLeases(Map.of(BLOCKED_JOB_ID, fullDisk), 150);
 
         assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsOnly(HOLDING_JOB_ID);
     }
