@@ -27,6 +27,7 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerHealthTest {
     private static final int WORKER_COUNT = 8;
@@ -278,6 +279,18 @@ class WorkerHealthTest {
             assertThat(listQuarantinedIds()).isEmpty();
             cluster.advanceTime(300_000_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail("The healthy interval between two outages counts towards their duration")
+    void keepsTheFleetDuringASecondShortOutageWithinTwoMinutes() {
+        reportOutageOfAllLinks(25);
+        for (int second = 0; second < 60; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+        reportOutageOfAllLinks(25);
+
+        assertThat(listQuarantinedIds()).isEmpty();
     }
 
     @Test
