@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgramDigesterTest {
+    /** An inherited PATH can hold a wrapper, such as pyenv's python3, that names a directory. */
+    private static final Map<String, String> VARIABLES = Map.of("PATH", "/usr/bin:/bin");
+
     @TempDir Path directory;
 
     @Test
@@ -210,7 +213,7 @@ class ProgramDigesterTest {
 
     private static Map<String, Long> digestArguments(
             List<String> arguments, Path sideFileDirectory, Map<String, String> extraVariables) {
-        Map<String, String> variables = new HashMap<>(System.getenv());
+        Map<String, String> variables = new HashMap<>(VARIABLES);
         variables.putAll(extraVariables);
         return new ProgramDigester(
                         sideFileDirectory,
@@ -218,6 +221,10 @@ class ProgramDigesterTest {
                         sideFileDirectory,
                         new CommandEnvironment(variables))
                 .digestPrograms(arguments, List.of());
+    }
+
+    private static Map<String, Long> digestCurrentValues(Map<String, Long> digests) {
+        return ExternalValues.digestValues(digests.keySet(), new CommandEnvironment(VARIABLES));
     }
 
     private static Map<String, Long> digestCommand(String command) {
@@ -250,10 +257,10 @@ class ProgramDigesterTest {
         Map<String, Long> digests = digestCommand(file.toString());
         Files.createDirectories(file.getParent());
         Files.writeString(file.resolveSibling("unrelated.txt"), "1");
-        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+        assertThat(digestCurrentValues(digests)).isEqualTo(digests);
 
         Files.writeString(file, "1");
-        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+        assertThat(digestCurrentValues(digests)).isNotEqualTo(digests);
     }
 
     /** One run of ldd for each binary would exceed the limit of runs, and prevent reuse. */
@@ -325,10 +332,10 @@ class ProgramDigesterTest {
 
     private static void checkEditIsCovered(Path namedFile, Path editedFile) throws IOException {
         Map<String, Long> digests = digestArguments(List.of(namedFile.toString()));
-        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+        assertThat(digestCurrentValues(digests)).isEqualTo(digests);
 
         Files.writeString(editedFile, "20");
-        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+        assertThat(digestCurrentValues(digests)).isNotEqualTo(digests);
     }
 
     private void copyJavaLauncher() throws IOException {
@@ -368,7 +375,7 @@ class ProgramDigesterTest {
                 .containsKey("$DEPTH");
 
         Map<String, Long> digests = digestCommand(argument);
-        Map<String, String> variables = new HashMap<>(System.getenv());
+        Map<String, String> variables = new HashMap<>(VARIABLES);
         variables.put("UNRELATED", "1");
         assertThat(ExternalValues.digestValues(digests.keySet(), new CommandEnvironment(variables)))
                 .isEqualTo(digests);
