@@ -21,7 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgramDigesterTest {
     /** An inherited PATH can hold a wrapper, such as pyenv's python3, that names a directory. */
-    private static final Map<String, String> VARIABLES = Map.of("PATH", "/usr/bin:/bin");
+    private static final Map<String, String> VARIABLES =
+            Map.of("PATH", "/usr/bin:/bin", "HOME", "/usr");
 
     @TempDir Path directory;
 
