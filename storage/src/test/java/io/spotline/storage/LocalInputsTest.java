@@ -97,6 +97,16 @@ class LocalInputsTest {
         }
     }
 
+    /** Only a digest shows a write to a dirty page of a shared mapping, which sets no time. */
+    @Test
+    @ExpectedToFail("A submission hashes at most MAX_HASHED_BYTES")
+    void pinsTheContentOfALargeInput() throws IOException {
+        Path file = directory.resolve("input");
+        writePrefix(file, "a", LocalInputs.MAX_HASHED_BYTES + 1);
+
+        assertThat(LocalInputs.lacksDigest(pinFile(file))).isFalse();
+    }
+
     private ObjectInfo pinFile(Path file) throws IOException {
         return Globs.expandGlob(store, file.toUri().toString()).getFirst();
     }

@@ -17,6 +17,7 @@ import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedStage;
+import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
@@ -25,10 +26,12 @@ import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.StoredFiles;
 import io.spotline.storage.LocalInputs;
+import io.spotline.storage.StorageUris;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Folds the records of a job that ends into what a later job can reuse. Deterministic. */
 public final class RetainedDataBuilder {
@@ -74,11 +77,42 @@ public final class RetainedDataBuilder {
                                 plan.getSource().getTasksList().stream()
                                         .map(RetainedDataBuilder::removeLocalDigests)
                                         .toList()));
+                stage.addAllLocalFileDigests(listLocalFileDigests(plan.getSource()));
                 stage.getPlanBuilder().getSourceBuilder().clearTasks();
             }
             stages.add(stage.build());
         }
         return stages;
+    }
+
+    /** Compares the content digest of each local file that both submissions have hashed. */
+    public static boolean haveEqualInputs(RetainedStage first, RetainedStage second) {
+        int fileCount =
+                Math.min(first.getLocalFileDigestsCount(), second.getLocalFileDigestsCount());
+        return first.getInputDigest() == second.getInputDigest()
+                && IntStream.range(0, fileCount)
+                        .filter(
+                                index ->
+                                        first.getLocalFileDigests(index) != 0
+                                                && second.getLocalFileDigests(index) != 0)
+                        .allMatch(
+                                index ->
+                                        first.getLocalFileDigests(index)
+                                                == second.getLocalFileDigests(index));
+    }
+
+    private static List<Long> listLocalFileDigests(Source source) {
+        return source.getTasksList().stream()
+                .flatMap(task -> task.getSplitsList().stream())
+                .map(InputSplits::convertToObject)
+                .filter(file -> !StorageUris.isS3Uri(file.uri()))
+                .distinct()
+                .map(
+                        file ->
+                                LocalInputs.removeDigest(file).equals(file.etag())
+                                        ? 0
+                                        : Hashing.xxh3_64().hashCharsToLong(file.etag()))
+                .toList();
     }
 
     /** Whether the submission has hashed a local file depends on the job's other sources. */

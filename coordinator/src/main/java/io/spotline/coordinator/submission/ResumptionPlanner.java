@@ -47,6 +47,7 @@ import java.util.stream.Stream;
  */
 public final class ResumptionPlanner {
     private static final int MAX_LISTED_STAGE_COUNT = 20;
+    private static final String CHANGED_INPUT_REASON = "its input or side files have changed";
 
     private final ObjectStore store;
     private final JobSubmitted submission;
@@ -327,6 +328,7 @@ public final class ResumptionPlanner {
     private static RetainedStage describeContent(RetainedStage stage, Stage plan) {
         return stage.toBuilder()
                 .clearResult()
+                .clearLocalFileDigests()
                 .setPlan(plan.toBuilder().clearName().clearOperatorNames().clearCommandResources())
                 .setIdentity(
                         stage.getIdentity().toBuilder()
@@ -348,7 +350,7 @@ public final class ResumptionPlanner {
                 describeContent(data.getStages(sourceIndex), data.getStages(sourceIndex).getPlan());
         StageIdentity identity = content.getIdentity();
         if (previous.getInputDigest() != content.getInputDigest()) {
-            return "its input or side files have changed";
+            return CHANGED_INPUT_REASON;
         }
         if (previous.getIdentity().getPlanDigest() != identity.getPlanDigest()
                 || !previous.getPlan().equals(content.getPlan())) {
@@ -365,6 +367,9 @@ public final class ResumptionPlanner {
     /** Returns why a stage is not reused, although it equals {@code previous}. */
     private Optional<String> findObstacle(RetainedStage stage, RetainedStage previous)
             throws IOException {
+        if (!RetainedDataBuilder.haveEqualInputs(stage, previous)) {
+            return Optional.of(CHANGED_INPUT_REASON);
+        }
         if (!previous.hasResult()) {
             return Optional.of(
                     RetainedResults.isSink(stage.getPlan())

@@ -15,6 +15,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.RetainedData;
+import io.spotline.protocol.message.RetainedStage;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageGraph;
@@ -29,7 +30,6 @@ import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetainedDataTest {
     private final MetadataState state = new MetadataState();
@@ -39,19 +39,24 @@ class RetainedDataTest {
 
     @Test
     void ignoresWhetherALocalInputWasHashed() {
-        assertThat(digestLocalInput("version/1/5"))
-                .isEqualTo(digestLocalInput("version/1/5/0123456789abcdef"))
-                .isNotEqualTo(digestLocalInput("version/1/6"));
+        assertThat(haveEqualInputs("version/1/5", "version/1/5/0123456789abcdef")).isTrue();
+        assertThat(haveEqualInputs("version/1/5/0123456789abcdef", "version/1/5")).isTrue();
+        assertThat(haveEqualInputs("version/1/5", "version/1/6")).isFalse();
     }
 
     @Test
-    @ExpectedToFail("The input digest of a stage omits the content digests of local files")
     void distinguishesLocalInputsThatDifferOnlyInTheirDigests() {
-        assertThat(digestLocalInput("version/1/5/0123456789abcdef"))
-                .isNotEqualTo(digestLocalInput("version/1/5/fedcba9876543210"));
+        String etag = "version/1/5/0123456789abcdef";
+        assertThat(haveEqualInputs(etag, "version/1/5/fedcba9876543210")).isFalse();
+        assertThat(haveEqualInputs(etag, etag)).isTrue();
     }
 
-    private static long digestLocalInput(String etag) {
+    private static boolean haveEqualInputs(String firstEtag, String secondEtag) {
+        return RetainedDataBuilder.haveEqualInputs(
+                describeLocalInput(firstEtag), describeLocalInput(secondEtag));
+    }
+
+    private static RetainedStage describeLocalInput(String etag) {
         InputSplit split = InputSplit.newBuilder().setUri("file:///input").setEtag(etag).build();
         StageGraph.Builder graph = StageGraph.newBuilder();
         graph.addStageIdentitiesBuilder();
@@ -61,7 +66,7 @@ class RetainedDataTest {
                 .addTasksBuilder()
                 .addSplits(split)
                 .setFirstObject(split);
-        return RetainedDataBuilder.describeStages(graph.build()).getFirst().getInputDigest();
+        return RetainedDataBuilder.describeStages(graph.build()).getFirst();
     }
 
     @Test
