@@ -94,6 +94,13 @@ public interface TaskEnvironment {
         return null;
     }
 
+    /**
+     * Returns whether a later job can resume this one, and so needs the digests of its commands.
+     */
+    default boolean isJobResumable() {
+        return true;
+    }
+
     /** Called for records that the task consumes or emits, which shows that it does not hang. */
     default void recordActivity() {}
 

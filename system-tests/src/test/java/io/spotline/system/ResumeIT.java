@@ -16,6 +16,7 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.OutputReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -435,6 +436,39 @@ class ResumeIT {
         job.writeProgram("$((value == 32 ? 0 : value))");
 
         checkStaleReuse(previous, jar, "tool", "has changed on the workers");
+    }
+
+    /** A digest of the argument, a sparse file of 2 TiB, would exceed the timeout. */
+    @Test
+    void jobWithoutRetentionDigestsNoFileOfItsCommands() throws Exception {
+        try (var file = new RandomAccessFile(job.directory.resolve("unread.bin").toFile(), "rw")) {
+            file.setLength(2L << 40);
+        }
+        Path jar =
+                job.buildJar(
+                        ResumableJob.BUG,
+                        ResumableJob.FIX,
+                        "\"/tool.sh\"",
+                        "\"/tool.sh\", directory + \"/unread.bin\"");
+
+        fixture.checkFixedOutput(
+                fixture.completeJob(
+                        jar, createOptions("lineage").setRetentionSeconds(0), Map.of()));
+    }
+
+    @Test
+    void resumedJobWithoutRetentionChecksItsPrograms() throws Exception {
+        Path jar = fixture.buildFixedJar();
+        JobOptions.Builder options =
+                createResumeOptions(completeRetainedJob(jar)).setRetentionSeconds(0);
+        JobReport resumed = fixture.completeJob(jar, options, Map.of());
+        assertThat(findStage(resumed, "tool").getReused()).isTrue();
+        fixture.checkFixedOutput(resumed);
+
+        job.writeProgram("$((value == 32 ? 0 : value))");
+        JobReport stale =
+                cluster.awaitState(fixture.submitJob(jar, options, Map.of()), JobStates.FAILED);
+        assertThat(stale.getFailure().getMessage()).contains("has changed on the workers");
     }
 
     @Test

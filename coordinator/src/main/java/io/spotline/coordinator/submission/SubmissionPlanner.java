@@ -86,6 +86,7 @@ public final class SubmissionPlanner {
                         .mapToLong(file -> file.getContent().size())
                         .sum(),
                 PinnedInputs.MAX_BYTES);
+        JobOptions options = resolveRetention(request.getOptions());
         return JobSubmitted.newBuilder()
                 .setDefinition(
                         JobDefinition.newBuilder()
@@ -99,10 +100,11 @@ public final class SubmissionPlanner {
                                 .putAllArguments(request.getArgumentsMap())
                                 .setFingerprint(request.getGraph().getFingerprint())
                                 .setVerifyDeterminism(request.getVerifyDeterminism())
+                                .setRetainsNothing(options.getRetentionSeconds() == 0)
                                 .setOutputUri(normalizeOutputUri(request.getOutputUri()))
                                 .setCheckpointUri(layout.getCheckpointUri(jobId)))
                 .setGraph(request.getGraph())
-                .setOptions(resolveRetention(request.getOptions()))
+                .setOptions(options)
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .build();
     }

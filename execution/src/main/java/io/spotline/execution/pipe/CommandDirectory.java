@@ -73,8 +73,10 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        digester = new ProgramDigester(workingDirectory, sideFileIndex, linkDirectory);
-        recordDigests(digester.digestPrograms(command.arguments(), extraArguments));
+        if (environment.isJobResumable()) {
+            digester = new ProgramDigester(workingDirectory, sideFileIndex, linkDirectory);
+            recordDigests(digester.digestPrograms(command.arguments(), extraArguments));
+        }
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         context.task().startSignalSentinel();
         process =
@@ -98,7 +100,9 @@ final class CommandDirectory implements Closeable {
         Objects.requireNonNull(process).finishProcess();
         close();
         verifySideFiles();
-        recordDigests(Objects.requireNonNull(digester).confirmDigests());
+        if (digester != null) {
+            recordDigests(digester.confirmDigests());
+        }
     }
 
     private void recordDigests(Map<String, Long> digests) {

@@ -123,6 +123,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     }
 
     @Override
+    public boolean isJobResumable() {
+        return !job.getDefinition().getRetainsNothing();
+    }
+
+    @Override
     public long getMemoryBudgetBytes() {
         return services.slots().getSlotMemoryBytes();
     }
