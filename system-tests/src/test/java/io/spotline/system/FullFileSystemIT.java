@@ -137,13 +137,14 @@ class FullFileSystemIT extends WorkerFaultFixture {
         assertThat(awaitFailureOrStall(jobId)).isEqualTo(JobStates.STALLED);
     }
 
+    /** Ignores a stall with another cause, such as a worker that is silent under load. */
     private String awaitFailureOrStall(String jobId) throws Exception {
         return cluster.awaitReport(
                         jobId,
                         "the job fails or stalls",
                         job ->
-                                List.of(JobStates.FAILED, JobStates.STALLED)
-                                        .contains(job.getState()))
+                                job.getState().equals(JobStates.FAILED)
+                                        || job.getStallReason().contains("No space left on device"))
                 .getState();
     }
 

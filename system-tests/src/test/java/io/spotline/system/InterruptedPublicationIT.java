@@ -36,8 +36,10 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
     @ExpectedToFail("The store looks the same as after the move of a published output")
     void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
         startCluster();
+        // Under load, the leader can repeat the PUT before it is killed.
         cluster.storeFaults.addRule(
-                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_BEFORE));
+                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_BEFORE)
+                        .withCount(Integer.MAX_VALUE));
         String jobId = cluster.submitGatedJob("lineage");
         cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
 
