@@ -4,7 +4,12 @@ from dataclasses import replace
 
 from promises.checks import find_violations
 from promises.counting_reference import EXPECTED_COUNTERS, REJECTED_IDS
-from promises.decision_log import decode_decision
+from promises.decision_log import (
+    CONTENT_OBJECT_ID,
+    Message,
+    decode_commit,
+    decode_decision,
+)
 from promises.history import (
     Call,
     ExportRead,
@@ -149,6 +154,16 @@ class RetentionCheckTest(HistoryTestCase):
         self.decisions[4].records.extend(entry.records)
 
         self.assertNotIn("retention", find_violations(History(self.events)))
+
+    def test_decodes_the_object_id_of_inline_content(self) -> None:
+        content = encode_fields([280], b"rejected row")
+        object_id = encode_fields([3], bytes.fromhex(JOB_ID)[::-1])
+        for output, expected_id in (
+            (object_id + content, JOB_ID),
+            (content, CONTENT_OBJECT_ID),
+        ):
+            commit = decode_commit(Message(encode_fields([1], output)))
+            self.assertEqual([expected_id], commit["object_ids"])
 
     def test_rejects_deletion_of_reused_object(self) -> None:
         self.deletion.end = 24

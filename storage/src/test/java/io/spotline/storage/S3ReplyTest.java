@@ -102,6 +102,23 @@ class S3ReplyTest extends S3MockFixture {
         assertThat(replies).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                XML_DECLARATION + "   ",
+                "<CopyObjectResult>",
+                XML_DECLARATION + "   " + INTERNAL_ERROR
+            })
+    void repeatsSingleRequestCopyUntilItsResultArrives(String firstBody) throws IOException {
+        addReply("PUT", 200, firstBody);
+        addReply("PUT", 200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>");
+
+        store.copyIfSourceExists(OBJECT_URI, "s3://data/copy");
+
+        assertThat(replies).isEmpty();
+    }
+
     private void putMultipartFile(String... completionBodies) throws IOException {
         addReply(
                 "POST",
