@@ -75,3 +75,52 @@ The independent testers (models) of the following fixes read their changes of te
 | 8c109279 | `ExternalReadsTest.cachedReadCountsOnlyForStagesThatCanRead` | Weaker on reuse: a stage that uses a library may now inherit other tasks' reads. |
 | a2005d87 | `StoreFaultTest.waitsForASlowUploadWhileTheStoreResponds` | Weaker by design: the first attempt may be abandoned. |
 | 7f7ac140 | `FleetOrdersTest.releasesPoolThatIsNoLongerOfferedUnlessTheDriverIsSilent` | Narrower by design. A new test covers a partial replacement. |
+
+A reader (a model) who wrote none of them compared every remaining file that has lost a line with 059e595, at a1ace906:
+
+| Test | Verdict |
+| --- | --- |
+| `S3ReplyTest.repeatsCopyUntilItsResultArrives` | Weaker: it moved to the copy of parts, although an export's markers still use CopyObject. `repeatsSingleRequestCopyUntilItsResultArrives` restores the four replies. |
+| The two `waitsForReplacements` tests of `FailureHandlingTest` | Weaker on time, by design: the job must fail after 8 minutes instead of 15 s. That is a known issue. |
+| `FailureHandlingTest.failsJobThatNoWorkerCanRun` | Stricter in `FailureRuleTest`: the same 60 s, also with 1 and 100 workers. A separate test has the disk budget. |
+| `checks/reports.py`, and `checks/times.py`, which has its checks of times | Stricter. Shortages include silent workers, an exit is excused only after its fault, and no file list may remain. No bound on a time is wider, and lists and billed times must not decrease either. |
+| `checks/commits.py`, `checks/jobs.py`, `checks/resumptions.py` | Stricter. Each exemption has another condition, and the check of failovers covers more faults. |
+| `clients.py`, `api_client.py`, `NamedFilesIT`, `AssembledFilesContract` | Stricter. File lists count as leftovers, and more fields are recorded. |
+| `configuration.py`, `faults.py`, `extended_faults.py`, `local_run.py`, `nodes.py`, the checker's jobs and `number-lines` | As strict. Earlier seeds keep their faults. Triggers and the task log use writes only, and the resumable jobs have one more command. |
+| `test_checks.py`, `test_retention_checks.py` | Stricter. They follow the narrower exemptions. |
+| `mutants.py` | Apart from `commit_protocol` above, each pattern follows the source to the same defect. |
+| `InvariantChecker`, `SimulatedPartition`, `TaskRunner`, `WorkerShards` | Stricter. Fewer failures are excused, more defective jobs must fail, and a full disk is reported as a real worker reports it. |
+| `StoreCopySimulationTest` | Stricter. A new leader must restore the copies that it used to recompute. |
+| `CsvSplitsTest` | Stricter. The value that was refused must now equal FastCSV's, at the same sizes. |
+| `StoreOutageTest`, `FailureModesIT` | The verdicts above stand. Neither old case can return: a commit is no longer decided during an outage, and a worker's budget is at most its free space. |
+| `TransferTest.savesNoCheckpointInAnUnmountedOrForeignStore`, `JvmStateJob`, `JobTemplateIT` | Stricter. They add a foreign store, a restored field and a text. |
+| `JobLifecycleTest`, `ZoneTrafficIT`, `MinioIT` | The same assertions, with [other timing](bugs/upgrade-test-is-skipped-and-lifecycle-test-times-out.md) or cleanup. |
+| `InputLimitsTest` | As strict. It asserts the new limits, in more cases. |
+| `ScriptedCluster`, `ClockSkewTest`, `TaskDivisionTest`, `DedicatedJvmTest`, `MappedTableTest`, `FrozenReleaseIT`, and the other fixtures | As strict. Helpers were extracted, and new options keep the old defaults. |
+
+## Regression tests that had not been seen failing
+
+Each fails with the named part of its fix undone.
+
+| Fix | Undone | Failing test |
+| --- | --- | --- |
+| f936047a | The retry after a denial; the kept digest | `InputHasherTest`, for each |
+| 3228cf29 | The comparison in SAM; that in VCF | `ExactRecordsTest.ignoresLeadingZerosOfALengthInMergedHeaders`, for each |
+| 5e05b515 | The ticks | `RaftShutdownTest.continuesWaitingAfterAPauseOfTheProcess` |
+| 5e2b35ea | The comparison of releases | `ResumeTest.advisesARerunOnlyForAJobOfThisRelease` |
+| 8fc4b25b | The record of an XML reference; the hash of an absent path | `ExternalReadsTest.xmlDocumentPreventsReuseOnlyWithAnExternalEntity`; `omitsTheNameOfAnAbsentFile` |
+| 8fc4b25b | The content of large files; the hash of a path; the single `ldd` | In `ProgramDigesterTest`: `coversTheTargetOfASymlinkToALargeIndex`; `omitsASecretInAnySyntax`; `listsTheLibrariesOfManySideBinariesOnce` |
+| 8fc4b25b | The search for hashed names; the names in a named file | 26 and 55 cases of `ProgramDigesterTest` and `ScriptCorpusTest` |
+| 8311fa9f | The tolerance of a refused `chmod` | `DataDirectoryModeTest`, which is new |
+| 56b77da8 | The list for `--arg` | `SubmissionOptionsTest`, which is new. Its first version passed without the fix: it had no quoted word after two escaped quotes. |
+| c121d582 | The parallel check of `put` | `ParallelUploadTest`, which is new |
+| e6e58ec3 | The commit's object id | `test_decodes_the_object_id_of_inline_content`, which is new |
+
+## Expected failures that could pass by chance
+
+An expected failure that passes fails the build. These were found by reading, and none was seen passing.
+
+| Test | How it could pass | Change |
+| --- | --- | --- |
+| `FullFileSystemIT.stallsWhileALargeValidCommandLacksAQuarterOfTheBudget` | Any stall satisfied it, such as that of a worker that is silent under load. | The stall must name the full disk. |
+| `InterruptedPublicationIT.completesNoJobWhosePartsWereDeletedBeforeThePut` | The leader repeats its held PUT between the deletion and its death. | Every such PUT is held. |

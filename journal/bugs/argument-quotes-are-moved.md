@@ -4,4 +4,4 @@ Found by an independent tester (a model). A job received another script than the
 
 - **Cause:** picocli interprets quotes when it splits the entry of a map.
 - **Fix:** The option is a list, split at the first `=`.
-- **Test:** only the tester's script; the project's suites have none yet.
+- **Test:** `SubmissionOptionsTest.keepsTheQuotesOfAnArgument`.

@@ -5,4 +5,5 @@ Two tasks that each fit built seven tables together. Both were aborted, and ever
 
 - **Cause:** a table stayed reserved for as long as any stage read it, also without a running task.
 - **Fix:** a full disk evicts the tables of which no task has a view, after the unused side files. The next task builds them again.
+- **Cost:** on a full disk, a table can be built more than once.
 - **Test:** `MappedTableTest.isEvictedOnlyWithoutAViewAndThenBuiltAgain`.

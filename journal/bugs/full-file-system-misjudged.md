@@ -8,6 +8,8 @@
 | The same tester | After the second fix, a command that fits on no disk was retried without end. | Any shortfall of the budget excused its error. | Only a shortfall of over half does. | `failsOversizedCommandWhileMostOfTheBudgetIsFree` |
 | The same tester | After that fix, an oversized `dd` was still retried without end. | Unlike `fallocate`, it leaves the disk full. Storing its stderr failed, which was always the worker's fault. | That ENOSPC is a part of the command's failure, and the same rule applies. | The `dd` case of the same test, and `PipeTest.reportsFailedCommandWhoseStderrCannotBeStored` |
 
+**Cost:** a worker leaves at least 5% of the free space at its start unused, whatever its `--disk-budget`.
+
 **Decision:** space that another program takes from a running worker is no evidence against a job. The job stalls with the error, without a timeout, and continues when the space returns.
 A worker cannot know how much a failed command needed. So one that needs most of the budget can fail from a smaller shortfall, as in 0.3.0, and an oversized one stalls during a larger one.
 The latter is open: `failsOversizedCommandWhileMostOfTheBudgetIsOccupied`. ENOSPC on the engine's own files, which include a command's stdout, never counts.

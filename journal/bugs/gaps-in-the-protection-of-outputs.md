@@ -11,7 +11,7 @@ Found by an independent tester (a model) of the clients, who was asked to break 
 | `rows/*/part-00000.txt` read unlisted objects. | A literal last segment skipped the manifests. | It consults them. | `ExportContract.appliesTheManifestToALiteralLastSegment` |
 | `out/rows` read unlisted objects (found by a second tester, in the fix of the previous row). | Every literal glob was exempt. | Only one that names the object is. | `ExportContract.refusesAGlobOnAnObjectThatTheManifestLacks` |
 | `loadText` refused an output with an empty part (the second tester, in 88e2f5c). | The matched URI took part in the comparison of versions. | It does not. | `ExportContract.readsAnEmptyRangeOfAFileThatAGlobMatched` |
-| A repeated export copied a damaged source again, and succeeded. | The source was not verified. | It is, before a copy is replaced. | `ExportContract.failsARepeatedExportOfADamagedSource` |
+| A repeated export copied a damaged source again, and succeeded. | The source was not verified. | It is, before a copy is replaced. | `ExportContract.failsEveryExportOfADamagedSource` |
 | A job committed inside another output, and a glob mixed their rows. | Submission lacked the check of `put`. | It has it. | `ExportIT.refusesAJobInsideACommittedOutput` |
 | A glob over 1,000 key directories took 114 s. | Each directory listed the whole output. | One listing per output: 10 s on a loaded machine. | None, since only the time differs. |
 | A deleted prefix "already exists" in a versioned MinIO bucket. | MinIO lists prefixes that hold only delete markers. | Each prefix is confirmed. | `MinioContractTest.deletesEveryVersionInAVersionedBucket` |

@@ -2,6 +2,7 @@
 
 Found by a review of the promises: the documents said both this, and that a failover loses no work.
 
+- **Symptom:** after the loss of the fleet and the leader, tasks ran again although the store had their files.
 - **Cause:** no record listed a store copy.
 - **Fix:** a `store_copies` record lists those of one stage, until the stage's checkpoint is saved or released. A new leader attaches them to the files that it knows.
   It restores the others before it leases tasks of their stage, and counts their compute time once.

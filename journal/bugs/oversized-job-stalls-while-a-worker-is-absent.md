@@ -2,6 +2,7 @@
 
 Found by the maintainers, as a cost of the [rule for failing a job](revocations-fail-valid-jobs.md).
 
+- **Symptom:** the job neither completed nor failed.
 - **Cause:** any unreplaced loss made a full disk inconclusive, and every result retracted the earlier faults. A large spot fleet always lacks a worker,
   and each replacement has room for a few results, so such a job was billed without end.
 - **Decision:** the brief's jobs must survive revocations, so a job that may fit on the complete fleet still stalls without a timeout. Only its own size can fail it.

@@ -4,6 +4,6 @@
 - **Cause:** It looked for a manifest in each directory in turn.
 - **Fix:** Those requests run in parallel.
 - **Cost:** None.
-- **Test:** None, since only the time differs.
+- **Test:** `ParallelUploadTest.looksForTheManifestsOfSeveralDirectoriesConcurrently`
 
 Found by an independent tester (a model) of the clients. Fixed.

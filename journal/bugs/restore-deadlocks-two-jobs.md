@@ -6,4 +6,5 @@ Found by an independent tester (a model) of the core, before its release: a seco
   A suspended job could also fill the disks again, with restores that were in flight and with those of store copies.
 - **Fix:** a restore that exceeds the disk budget marks its job too. A suspended job's late files are evicted, and its store copies are restored only after it resumes.
   Decodes need no change, because a rebuild replaces one that keeps failing.
+- **Cost:** the suspended job restores its evicted files again.
 - **Tests:** `RestoreFailureTest.suspendsAJobWhoseRestoreExceedsTheDiskBesideAnotherJob`, `TransferTest.reportsThatARestoreExceedsTheDiskBudget`.

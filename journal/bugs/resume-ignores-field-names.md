@@ -5,4 +5,5 @@ a resumed job published 10.
 
 - **Cause:** `ExactShapes` hashed only the class name and the sequence of values.
 - **Fix:** The digest of a type includes the names of its fields.
+- **Cost:** Renaming a field of a captured value reruns the stage, even if its result is the same.
 - **Test:** `StageEditTest.renamedFieldsChangeTheIdentity`.

@@ -7,8 +7,8 @@ Found by an independent tester (a model) of resume, with projects of `spotline n
 | A clean build, with a library | Maven 3.8's default jar plugin writes the build time into `pom.properties`. | The template pins a later plugin. The digest still has the comment, because code can read it. | `JobTemplateIT` |
 | An input of the last stage grows | The limits of all join filters and tables followed the exact size of all sources. | They are rounded up to a power of two, and still compared. | `InputLimitsTest` |
 | The last join of a shared table | The `(table)` stage had all functions of every lookup. | It has the table's key and value order, which is all that it runs. `--rerun` of a lookup selects it unless it was skipped. | `StageEditTest.sharedTableDependsOnlyOnItsKeyAndOrder`; the join tests of `ResumeIT` |
-| The result record of an aggregation | The combiner had the result type. | It has the accumulator type, which is what it encodes. | `StageEditTest.editOfTheResultRecord...`, `editOfTheAccumulator...` |
-| An instance method of the job | Any interface made all virtual methods reachable. | `Job` does not, since it declares only `define`. | `StageEditTest.editOfAnUncalledInstanceMethod...`, `editOfAReachableInstanceMethod...` |
+| The result record of an aggregation | The combiner had the result type. | It has the accumulator type, which is what it encodes. | `StageEditTest.editOfTheResultRecordKeepsTheIdentityOfTheCombiner`, `editOfTheAccumulatorChangesTheIdentityOfTheCombiner` |
+| An instance method of the job | Any interface made all virtual methods reachable. | `Job` does not, since it declares only `define`. | `StageEditTest.editOfAnUncalledInstanceMethodOfTheJobKeepsTheIdentity`, `editOfAReachableInstanceMethodOfAJobChangesTheIdentity` |
 | A Log4j logger of the job class | Its lookup counted as a use of a library in the definition. | It is exempt like that of SLF4J, since it uses only the class's name and loader. | `StageEditTest.addedFilterKeepsTheIdentityOfAStageThatLogs` |
 
 The opposite test of the last row showed a stale reuse: all loggers had one digest, although a function can output `getName()`.
