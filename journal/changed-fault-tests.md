@@ -88,7 +88,7 @@ A reader (a model) who wrote none of them compared every remaining file that has
 | `clients.py`, `api_client.py`, `NamedFilesIT`, `AssembledFilesContract` | Stricter. File lists count as leftovers, and more fields are recorded. |
 | `configuration.py`, `faults.py`, `extended_faults.py`, `local_run.py`, `nodes.py`, the checker's jobs and `number-lines` | As strict. Earlier seeds keep their faults. Triggers and the task log use writes only, and the resumable jobs have one more command. |
 | `test_checks.py`, `test_retention_checks.py` | Stricter. They follow the narrower exemptions. |
-| `mutants.py` | Apart from `commit_protocol` above, each pattern follows the source to the same defect. |
+| `mutants.py` | Apart from `commit_protocol` above, each pattern follows the source to the same defect. `cancellations`, `cleanup`, `submissions`, `accounting`, `stalls` and `output_visibility` were run, and each was detected with seed 1. |
 | `InvariantChecker`, `SimulatedPartition`, `TaskRunner`, `WorkerShards` | Stricter. Fewer failures are excused, more defective jobs must fail, and a full disk is reported as a real worker reports it. |
 | `StoreCopySimulationTest` | Stricter. A new leader must restore the copies that it used to recompute. |
 | `CsvSplitsTest` | Stricter. The value that was refused must now equal FastCSV's, at the same sizes. |
