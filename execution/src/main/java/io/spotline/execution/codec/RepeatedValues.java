@@ -30,10 +30,13 @@ public final class RepeatedValues {
             };
 
     private final long minPartBytes;
+    private final long minListBytes;
     private final Set<Long> partHashes = new HashSet<>();
 
-    public RepeatedValues(long minPartBytes) {
+    /** Ignores lists below {@code minListBytes}, and other parts below {@code minPartBytes}. */
+    public RepeatedValues(long minPartBytes, long minListBytes) {
         this.minPartBytes = minPartBytes;
+        this.minListBytes = minListBytes;
     }
 
     /** Returns the {@linkplain HeapSizes size} of the parts of {@code value} that are repeated. */
@@ -42,7 +45,7 @@ public final class RepeatedValues {
             return addParts(value);
         }
         long byteCount = HeapSizes.extrapolateBytes(value);
-        if (value == null || byteCount < minPartBytes) {
+        if (value == null || byteCount < (value instanceof List ? minListBytes : minPartBytes)) {
             return 0;
         }
         if (partHashes.size() == MAX_HASH_COUNT) {

@@ -14,18 +14,23 @@ import io.spotline.execution.task.TaskContext;
 final class CopyBudget {
     // All sizes are those of HeapSizes.
     private static final long MAX_RECORD_BYTES = 64 << 20;
-    private static final long MIN_COUNTED_BYTES = 16 << 10;
+    private static final long MIN_LARGE_BYTES = 16 << 10;
+    // A list is copied element by element, which costs far more per byte than an array or a string.
+    private static final long MIN_LIST_BYTES = 1 << 10;
     private static final long FREE_STAGE_BYTES = 4L << 30;
     private static final int MAX_REPEAT_FACTOR = 3;
+    private static final int UNHASHED_RECORD_COUNT = 15;
 
-    private final RepeatedValues repeatedValues = new RepeatedValues(MIN_COUNTED_BYTES);
+    private final RepeatedValues repeatedValues =
+            new RepeatedValues(MIN_LARGE_BYTES, MIN_LIST_BYTES);
     private long freeBytes;
+    private int remainingUnhashedCount;
 
-    // Of the large records after the free ones.
+    // Of the records of at least MIN_LIST_BYTES after the free ones.
     private long repeatedBytes;
     private long distinctBytes;
 
-    /** The first {@code freeBytes} of large records are copied even if they are all equal. */
+    /** The first {@code freeBytes} of records that count are copied even if they are all equal. */
     CopyBudget(long freeBytes) {
         this.freeBytes = freeBytes;
     }
@@ -41,16 +46,27 @@ final class CopyBudget {
             return false;
         }
         long byteCount = HeapSizes.extrapolateBytes(record);
-        if (byteCount < MIN_COUNTED_BYTES) {
+        if (byteCount < MIN_LIST_BYTES) {
             return true;
         }
         freeBytes -= byteCount;
         if (freeBytes < 0) {
-            long repeatedByteCount = repeatedValues.addValue(record);
+            long repeatedByteCount = estimateRepeatedBytes(record, byteCount);
             repeatedBytes += repeatedByteCount;
             distinctBytes += byteCount - repeatedByteCount;
         }
         return byteCount <= MAX_RECORD_BYTES && !isExhausted();
+    }
+
+    /** Hashing costs as much as copying, so small records are only sampled while they differ. */
+    private long estimateRepeatedBytes(Object record, long byteCount) {
+        if (byteCount < MIN_LARGE_BYTES && remainingUnhashedCount > 0) {
+            remainingUnhashedCount--;
+            return 0;
+        }
+        long repeatedByteCount = repeatedValues.addValue(record);
+        remainingUnhashedCount = repeatedByteCount == 0 ? UNHASHED_RECORD_COUNT : 0;
+        return repeatedByteCount;
     }
 
     /** Returns whether no further record is copied. */

@@ -38,7 +38,9 @@ class CopyBudgetTest {
         byte[] bases = new byte[200_000];
         List<List<Gene>> geneLists =
                 IntStream.range(0, 25).mapToObj(CopyBudgetTest::createGenes).toList();
+        List<Gene> shortList = createGenes(0).subList(0, 100);
         return Stream.of(
+                index -> new Row(index, "", shortList),
                 index -> new Row(index, text, null),
                 index -> new Row(index, null, List.of(new Gene(index, null, bases))),
                 index -> new Row(index, "", geneLists.get(index % geneLists.size())));
@@ -54,6 +56,8 @@ class CopyBudgetTest {
         String header = "A".repeat(100_000);
         return Stream.of(
                 _ -> new Row(0, "text", List.of()),
+                _ -> new Row(0, "A".repeat(8_000), List.of(new Gene(0, null, new byte[4_000]))),
+                index -> new Row(index, "", createGenes(index).subList(0, 100)),
                 index -> new Row(index, header, createGenes(index)),
                 index -> {
                     double[] weights = new double[25_000];

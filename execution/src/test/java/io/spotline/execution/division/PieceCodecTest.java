@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -218,7 +219,8 @@ class PieceCodecTest {
     }
 
     @Test
-    @ExpectedToFail("The cut copies a shared value of up to 2^20 elements for each record")
+    @ExpectedToFail(
+            "The cut copies a shared value for each record until the CopyBudget is exhausted")
     void copiesASharedArrayAtMostOnce() throws Exception {
         byte[] contig = new byte[20_000];
         Job job = createJob(byte[].class, _ -> contig, row -> "" + System.identityHashCode(row));
@@ -238,6 +240,23 @@ class PieceCodecTest {
                                         row -> List.of(contig).contains(row) ? "original" : "copy");
 
         assertThat(runUndivided(job).stream().filter("copy"::equals).count()).isLessThan(15_000);
+    }
+
+    @Test
+    void copiesAShortSharedListABoundedNumberOfTimes() throws Exception {
+        Tags tags = new Tags(Collections.nCopies(200, "gene"));
+        Job job =
+                pipeline ->
+                        pipeline.range(1_000_000)
+                                .map(Tags.class, _ -> tags)
+                                .writeText(
+                                        "rows",
+                                        row ->
+                                                row.names instanceof ArrayList
+                                                        ? "copy"
+                                                        : "original");
+
+        assertThat(runUndivided(job).stream().filter("copy"::equals).count()).isLessThan(450_000);
     }
 
     @Test
