@@ -19,3 +19,8 @@
 - Cost: A new job with such a monitor needs `setsid`. A real writer that uses under 5% of a core for 30 minutes needs `wait`.
 - Test: `PipeTest.killsAndNamesABackgroundProcessThatLogsForever`.
 - Open: The job fails, whereas 0.3.0 completes it. `finishesDespiteABackgroundProcessThatLogsForever` is still expected to fail.
+- The counterexample, run on both releases: `echo first >result; (for i in $(seq 7); do date; sleep 1; done; echo second >>result) >monitor.log 2>&1 &`.
+  0.3.0 commits only `first`, so it completes the monitor's job by the same rule that truncates this one. For 7 s this script behaves as the one that
+  the expected failure must accept within 5 s. `PipeByKeyTest.readsAFileThatABackgroundLoggerCompletes` now guards it.
+- Considered, not built: Waiting only before the function reads a file through `CommandCall`. That completes a job that reads only stdout, but not
+  one that reads a file. It would also accept a truncated file that the command writes, and the function reads, by an absolute path.

@@ -12,3 +12,6 @@
   `readsALargeInputAfterAHardLink` and `detectsAnEditAfterTheLinkCountChanged` show those two cases. Accepting both would give wrong results for the second, so both fail the job.
 - Cost: One thread of the leader reads those inputs once. After a change, each worker that reads the file hashes all of it.
 - Test: `LargeLocalInputIT`, `LocalInputsTest.readsALargePartOfAnOutputAfterItsCleanup`; `readsALargeInputAfterAHardLink` is expected to fail
+- Considered, not built: Hashing samples of a large file passes both tests, but misses an edit between the samples. A time limit instead of 256 MiB only
+  moves the boundary, and delays every large submission. inotify distinguishes a write from a link, but reports neither a write from another
+  machine nor one through a mapping. Accepting a new link count is the rule that mixed edited bytes in.

@@ -100,6 +100,19 @@ class PipeByKeyTest {
     }
 
     @Test
+    void readsAFileThatABackgroundLoggerCompletes() throws Exception {
+        assertThat(
+                        runGroup(
+                                createScript(
+                                        "echo first >result; (for i in $(seq 7); do date; sleep 1; done; echo second >>result) >monitor.log 2>&1 &"),
+                                (_, _, call, output) -> {
+                                    call.runCommand();
+                                    call.readFile("result", LINES, output);
+                                }))
+                .containsExactly("first", "second");
+    }
+
+    @Test
     void ignoresTheSleepThatAKilledTimerLeaves() throws Exception {
         assertThat(
                         runGroup(
