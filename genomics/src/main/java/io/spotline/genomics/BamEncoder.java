@@ -85,7 +85,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     public byte[] encodeHeader(int partIndex) {
         buffer.clearBuffer();
         buffer.putBytes("BAM\1".getBytes(UTF_8));
-        buffer.putSizedBytes(header.markSorted().getText().getBytes(UTF_8));
+        buffer.putSizedBytes(
+                SamHeader.joinLines(header.markSorted().getFileLines()).getBytes(UTF_8));
         buffer.putInt(header.getContigs().size());
         for (Contig contig : header.getContigs()) {
             buffer.putSizedBytes((contig.name() + '\0').getBytes(UTF_8));

@@ -113,7 +113,7 @@ public final class SamHeader {
     public SamHeader addLine(String text) {
         SamHeaderLine line = parseLine(text);
         if (line.hasType("SQ")) {
-            return parseLines(Stream.concat(getLines().stream(), Stream.of(text)).toList());
+            return parseLines(Stream.concat(getFileLines().stream(), Stream.of(text)).toList());
         }
         return line.hasType("HD")
                 ? new SamHeader(line, contigLines, dictionary, otherLines, leadingLineCount)
@@ -161,7 +161,13 @@ public final class SamHeader {
         return samplesById;
     }
 
+    /** Returns {@code @HD}, the contigs, and then the other lines. */
     public List<String> getLines() {
+        return moveContigsFirst().getFileLines();
+    }
+
+    /** Returns the lines in the order of a BAM file, where others can precede the contigs. */
+    List<String> getFileLines() {
         return Stream.of(
                         List.of(versionLine),
                         otherLines.subList(0, leadingLineCount),
@@ -174,7 +180,11 @@ public final class SamHeader {
 
     /** Returns the lines, each with a line feed. */
     public String getText() {
-        return String.join("\n", getLines()) + "\n";
+        return joinLines(getLines());
+    }
+
+    static String joinLines(List<String> lines) {
+        return String.join("\n", lines) + "\n";
     }
 
     ContigDictionary getDictionary() {

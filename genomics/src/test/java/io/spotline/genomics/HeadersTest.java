@@ -104,6 +104,16 @@ class HeadersTest {
                 .isInstanceOf(MalformedRecordException.class);
     }
 
+    /** An unfinished job of 0.3.0 repeats its functions and its definition after an upgrade. */
+    @Test
+    void listsContigsBeforeOtherSamLines() {
+        SamHeader header = SamHeader.parseHeader("@RG\tID:1\n@SQ\tSN:1\tLN:9\n");
+
+        assertThat(header.getLines())
+                .containsExactly("@HD\tVN:1.6", "@SQ\tSN:1\tLN:9", "@RG\tID:1");
+        assertThat(header.getText()).isEqualTo("@HD\tVN:1.6\n@SQ\tSN:1\tLN:9\n@RG\tID:1\n");
+    }
+
     @Test
     void mergesVcfDefinitions() {
         String depth = "##INFO=<ID=DP,Number=1,Type=Integer,Description=\"a, Type=b \\\"c\\\"\">";
